@@ -7,7 +7,10 @@ target_link_libraries(codec_benchmark PRIVATE heddle_explorer heddle_test_suppor
 
 # The tests read its counters.
 add_executable(profile_executor profile_executor.cpp)
-target_link_libraries(profile_executor PRIVATE heddle_executor heddle_suite)
+target_link_libraries(profile_executor PRIVATE heddle_submission)
+
+add_executable(profile_steps EXCLUDE_FROM_ALL profile_steps.cpp)
+target_link_libraries(profile_steps PRIVATE heddle_executor heddle_suite)
 
 add_executable(predict_suite predict_suite.cpp schedule_sampler.cpp)
 target_link_libraries(predict_suite PRIVATE heddle_executor heddle_explorer heddle_suite)

@@ -1,6 +1,5 @@
 // Runs the schedules of a suite's programs on memoizing processes alone, without workers or
 // storage, and prints where their time goes. docs/contributors/performance.md explains the columns.
-// Of the settings, only the bound and max_switches apply.
 //
 // Usage: profile_executor SUITE NAME_PATTERN JOBS SECONDS_PER_PROGRAM
 
@@ -17,7 +16,7 @@
 
 #include "execution/executor/shared_cache_lane.h"
 #include "execution/executor/test_process.h"
-#include "frontend/suite/suite.h"
+#include "frontend/suite/program_loading.h"
 #include "runtime_api/counters.h"
 #include "search/schedule/tree.h"
 
@@ -132,7 +131,7 @@ void print_profile(const std::string& name, const Profile& profile, int job_coun
       "imports={:.2f} misses={:.2f} evictions={} run={:.0f}% record={:.0f}% share={:.0f}% "
       "evict={:.0f}% predicted={:.1f}% predict={:.0f}% followed={:.1f}% late={:.1f}% align={:.0f}% "
       "ahead={:.0f}% ahead_used={:.0f}% "
-      "parts={:.2f}\n",
+      "parts={:.2f} fused={:.0f} failed_fusions={}\n",
       name, schedule_count, 1000 * profile.cpu_seconds / schedule_count,
       100 * get_mean(kMissAccessCount) * job_count / profile.counters[kRootAccessCount],
       get_mean(kStepCount), get_mean(kHitCount), get_mean(kImportCount), get_mean(kMissCount),
@@ -140,7 +139,8 @@ void print_profile(const std::string& name, const Profile& profile, int job_coun
       get_percent(kShareTicks), get_percent(kEvictionTicks), 100 * get_mean(kPredictedCount),
       get_percent(kPredictionTicks), 100 * divide(kFollowedCount, kHitCount),
       100 * divide(kLateWriteCount, kHitCount), get_percent(kAlignmentTicks),
-      100 * get_mean(kRunAheadCount), 100 * get_mean(kRunAheadUseCount), get_mean(kPartCount));
+      100 * get_mean(kRunAheadCount), 100 * get_mean(kRunAheadUseCount), get_mean(kPartCount),
+      get_mean(kFusedStepCount), profile.counters[kFailedFusionCount]);
   for (const auto& [problem, count] : profile.counts_by_problem)
     fmt::print("  {} x {}\n", count, problem);
   std::fflush(stdout);
@@ -158,8 +158,7 @@ int main(int argument_count, char** arguments) {
   const int job_count = std::stoi(arguments[3]);
   for (const SuiteProgram& program : read_suite_file(arguments[1], {}).programs) {
     if (fnmatch(arguments[2], program.name.c_str(), FNM_EXTMATCH) != 0) continue;
-    const ProgramImage image(load_program({program.base_directory, program.command,
-                                           program.options.files, program.options.environment}),
+    const ProgramImage image(load_entries({program}).front().get_value(),
                              std::filesystem::temp_directory_path());
     const TreeLimits limits{static_cast<uint32_t>(*program.options.bound),
                             program.options.max_switches};

@@ -17,9 +17,11 @@ enum Counter {
   kEvictionCount,
   kRunAheadCount,  // Schedules that were started ahead of their request.
   kRunAheadUseCount,
-  kPredictedCount,   // Schedules whose prediction was confirmed.
-  kFollowedCount,    // Hits that an earlier schedule's tape has supplied.
-  kLateWriteCount,   // Those of them whose writes were applied after all.
+  kPredictedCount,  // Schedules whose prediction was confirmed.
+  kFollowedCount,   // Hits that an earlier schedule's tape has supplied.
+  kLateWriteCount,  // Those of them whose writes were applied after all.
+  kFusedStepCount,
+  kFailedFusionCount,
   kPartCount,        // Of divided segments, without each one's first part.
   kRootAccessCount,  // Of the process's first schedule, from the start of the program.
   kMissAccessCount,

@@ -323,7 +323,7 @@ enum Limit : uint8_t {
 inline constexpr uint32_t kApproachDivisor = 4;
 
 // Mode::kMemoize runs at most this many sequential steps, or concurrent ones of a long test. Each
-// takes some hundred bytes of the undo log.
+// takes some hundred bytes of the undo log. Fused steps do not count.
 inline constexpr uint32_t kMaxLoggedStepCount = 1 << 18;
 inline constexpr const char* kLongTestCause = "a schedule of a long test";
 

@@ -298,6 +298,10 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_starts(
     return {{{.status = runtime_api::ScheduleStatus::kNeedsReplay}, runtime_api::kLongTestCause}};
   }
   std::vector<runtime_api::ScheduleResult> results = run_on_fitting_snapshot(request);
+  if (request.prefixes.front().empty() && results.front().detail == runtime_api::kLongTestCause &&
+      request.sample.depth == 0 && request.trace_detail == runtime_api::TraceDetail::kNone) {
+    image_.set_length(ProgramImage::Length::kTooLongToMemoize);
+  }
   if (is_long_test_ || mode_ == runtime_api::Mode::kDebug ||
       std::ranges::none_of(results, has_exceeded_step_limit)) {
     return results;
@@ -318,10 +322,7 @@ void TestProcess::measure_root_length() {
                 "the root schedule could not run: " + escape_terminal_text(root.detail));
   }
   using enum ProgramImage::Length;
-  const uint8_t limits = root.summary.approached_limits & kStepLimits;
-  const bool exceeds_undo_log = (limits & runtime_api::kStepLimit) != 0 &&
-                                root.summary.step_count > runtime_api::kMaxLoggedStepCount;
-  image_.set_length(exceeds_undo_log ? kTooLongToMemoize : limits != 0 ? kLong : kShort);
+  image_.set_length((root.summary.approached_limits & kStepLimits) != 0 ? kLong : kShort);
 }
 
 std::vector<runtime_api::ScheduleResult> TestProcess::run_on_fitting_snapshot(

@@ -59,6 +59,9 @@ struct HeapActivity {
   // A segment with more allocations or frees fills or clears whole containers.
   static constexpr uint32_t kMaxSingleBlockCount = 16;
 
+  bool is_empty() const {
+    return (allocation_count | free_count | allocated_classes | freed_classes) == 0;
+  }
   bool is_bulk() const { return std::max(allocation_count, free_count) > kMaxSingleBlockCount; }
   void add_activity(const HeapActivity& other) {
     allocation_count += other.allocation_count;

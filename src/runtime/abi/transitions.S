@@ -4,6 +4,8 @@
 .bss
 internal heddle_is_in_guest
   .zero 8
+internal heddle_can_query_used_state
+  .zero 8
 internal __dso_handle
   .zero 8
 
@@ -50,15 +52,27 @@ internal heddle_enter_guest
   .endr
   mov %rsp, HEDDLE_HOST_STACK_POINTER
   mov %rdi, HEDDLE_JUMP_TARGET
-  // A context has no x87, MMX or AVX-512 register, so no segment may see another's.
-  mov %rdx, %rcx
+  // A context has no x87, MMX or AVX-512 register, so no segment may see another's. Resetting them
+  // takes ten times as long as asking whether they are in their initial state.
+  mov %rdx, %r8
+  cmpb $0, heddle_can_query_used_state(%rip)
+  je 1f
+  mov $1, %ecx
+  xgetbv
+  test $0xe1, %al
+  jz 2f
+1:
   mov $0xe1, %eax
   xor %edx, %edx
   xrstor .Linitial_xsave_area(%rip)
-  mov %rcx, %rdx
+2:
+  mov %r8, %rdx
   mov %rsi, %rax
   ldmxcsr HEDDLE_CONTEXT + HEDDLE_CONTEXT_MXCSR
+  cmpw $0x37f, HEDDLE_CONTEXT + HEDDLE_CONTEXT_X87_CONTROL
+  je 3f
   fldcw HEDDLE_CONTEXT + HEDDLE_CONTEXT_X87_CONTROL
+3:
   mov HEDDLE_CONTEXT + 0, %rbx
   mov HEDDLE_CONTEXT + 8, %rbp
   mov HEDDLE_CONTEXT + 16, %r12

@@ -111,6 +111,9 @@ extern std::array<uint8_t, sizeof(uint64_t) * 2 * 4> heddle_callback_marks;
 // Nonzero while guest code runs. The kernel then turns system calls into SIGSYS.
 extern volatile uint8_t heddle_is_in_guest;
 
+// Whether the CPU has xgetbv with ecx = 1.
+extern bool heddle_can_query_used_state;
+
 // libc's functions, which serve the calls that the host makes.
 extern void *heddle_libc_memmove, *heddle_libc_memset, *heddle_libc_memcmp;
 }

@@ -1,4 +1,4 @@
-#include "runtime/host/scheduler/fingerprint.h"
+#include "runtime/host/model/fingerprint.h"
 
 #include <gtest/gtest.h>
 

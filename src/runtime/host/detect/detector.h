@@ -71,6 +71,12 @@ class Detector {
                       const Context& context);
   void add_invalid_index(ThreadId thread, int64_t index, uint64_t length, const Context& context);
 
+  // Whether another thread has accessed the stack of `thread`.
+  bool has_shared_stack(ThreadId thread) const {
+    return areas_[thread].lowest_shared_address < get_stack_range(thread).end;
+  }
+  // At the end of the last segment of `thread`, or null unless has_shared_stack holds.
+  const LiveFrames* get_shared_frames(ThreadId thread) const { return areas_[thread].frames; }
   // Call after add_segment, with the context in which the segment has ended.
   void check_returned_frames(ThreadId thread, const Context& context) {
     if (has_shared_stack(thread)) update_frames(thread, context);
@@ -109,9 +115,6 @@ class Detector {
     ThreadId tls_successor = 0;                   // Of the last transfer_tls, or 0.
   };
 
-  bool has_shared_stack(ThreadId thread) const {
-    return areas_[thread].lowest_shared_address < get_stack_range(thread).end;
-  }
   void update_frames(ThreadId thread, const Context& context);
   void check_lifetime_end(ThreadId owner, const ThreadArea& area, AddressRange range,
                           const Context& context);

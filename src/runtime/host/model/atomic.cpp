@@ -94,6 +94,17 @@ AtomicValue compute_stored_value(const RequestHeader& header, const AtomicValue&
                      value_mask);
 }
 
+// Whether the operation writes nothing to an object that holds `state`.
+bool is_load(const RequestHeader& header, Word state, Word expected) {
+  return header.operation == OperationKind::kAtomicLoad ||
+         (header.operation == OperationKind::kAtomicCompareExchange && state != expected);
+}
+
+bool returns_read_value(const Request& request) {
+  return request.header.operation != OperationKind::kAtomicStore ||
+         request.operand == kReturnsReplacedValue;
+}
+
 // The memory order of an operation that writes nothing.
 int get_load_order(const RequestHeader& header) {
   return header.operation == OperationKind::kAtomicLoad ? header.order : header.failure_order;
@@ -185,17 +196,15 @@ AtomicResult execute_at_newest_position(Operation& operation, const auto& cells,
   SyncState& sync = operation.sync;
   const RequestHeader& header = operation.request.header;
   AtomicResult result{operands.current};
-  const bool is_load = header.operation == OperationKind::kAtomicLoad ||
-                       (header.operation == OperationKind::kAtomicCompareExchange &&
-                        operands.current.get_word() != operands.expected);
-  result.has_failed_spuriously = !is_load && (header.atomic_flags & kWeakExchangeFlag) != 0 &&
+  const bool is_write = !is_load(header, operands.current.get_word(), operands.expected);
+  result.has_failed_spuriously = is_write && (header.atomic_flags & kWeakExchangeFlag) != 0 &&
                                  sync.deviations.offer(ChoiceKind::kSpuriousEvent);
-  note_observed_store(operation, UINT32_MAX, !is_load && !result.has_failed_spuriously);
+  note_observed_store(operation, UINT32_MAX, is_write && !result.has_failed_spuriously);
   // Earlier accesses of these bytes may have used the history at another address.
   if (cells.size() > 1 || operation.object.cell.is_overlapped) {
     sync.visibility.note_access(operation.object.history);
   }
-  if (is_load || result.has_failed_spuriously) {
+  if (!is_write || result.has_failed_spuriously) {
     for (const SyncObject* cell : cells) acquire_source(operation, *cell, get_load_order(header));
     note_load(operation, newest);
   } else {
@@ -272,8 +281,7 @@ Word execute_atomic(Operation& operation) {
   if (result.is_older && (header.atomic_flags & kX86OrderFlag) != 0)
     displace_value(operation, read_value);
   if (result.newest_value) operation.state = *result.newest_value;
-  if (header.operation == OperationKind::kAtomicStore && request.operand != kReturnsReplacedValue)
-    return 0;
+  if (!returns_read_value(request)) return 0;
   const bool has_failure_bit = result.has_failed_spuriously && header.size < sizeof(Word);
   return has_failure_bit ? read_value | kSpuriousFailureBit : read_value;
 }
@@ -289,6 +297,17 @@ AtomicResult execute_atomic_access(Operation& operation, const AtomicOperands& o
   CellBuffer buffer;
   const AddressRange range{request.object, request.object + request.header.size};
   return execute_on_cells(operation, list_atomic_cells(operation.sync, range, buffer), operands);
+}
+
+NewestAtomicResult compute_newest_result(const Request& request, uint64_t state) {
+  const RequestHeader& header = request.header;
+  if (is_load(header, state, request.operand)) return {state, state};
+  const auto new_state = static_cast<uint64_t>(
+      compute_stored_value(header, AtomicValue(state), AtomicValue(request.value)).get_word());
+  return {returns_read_value(request) ? state : 0,
+          new_state,
+          {true, new_state != state,
+           to_signed_rank(new_state, header.size) > to_signed_rank(state, header.size)}};
 }
 
 bool may_change_object(SyncState& sync, const Request& request) {

@@ -25,6 +25,28 @@ struct AtomicResult {
 
 AtomicResult execute_atomic_access(Operation& operation, const AtomicOperands& operands);
 
+struct AtomicEffect {
+  bool is_write;
+  bool is_changed;
+  bool is_increase;  // Of the object as a signed integer.
+
+  bool operator==(const AtomicEffect&) const = default;
+};
+
+struct NewestAtomicResult {
+  uint64_t reply;
+  uint64_t state;  // Afterwards.
+  AtomicEffect effect;
+};
+
+// The values alone, of an operation without a deviation on at most 8 bytes that hold `state`.
+NewestAtomicResult compute_newest_result(const Request& request, uint64_t state);
+
+// Preserves the order of signed integers of `size` bytes, which must not be 0.
+inline __int128 to_signed_rank(Word state, uint32_t size) {
+  return static_cast<__int128>(state << 8 * (sizeof(Word) - size));
+}
+
 // Returns false if `request` would leave the current state of its object unchanged.
 bool may_change_object(SyncState& sync, const Request& request);
 

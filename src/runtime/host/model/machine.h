@@ -11,6 +11,8 @@
 
 namespace heddle::runtime {
 
+struct FusedSteps;
+struct FusionPlan;
 struct SegmentAccesses;
 
 // A segment is the run of one thread from the reply to one request to its next request. A step has
@@ -21,14 +23,16 @@ struct SegmentResult {
   std::span<const PageAccess> accesses;
   bool has_shared_write = false;  // An instrumented write outside the thread's own stack.
   bool is_divisible = false;      // See host/machine/native/segment_parts.h.
+  bool has_few_accesses = false;  // They are in at most kMaxFusedLineCount lines.
   // If the segment is memoized, all its accesses, of which `accesses` is a part. A predicted
   // segment lists only those to other threads' stacks, so other functions of them need
   // evaluate_query.
   const SegmentAccesses* memoized_accesses = nullptr;
   std::span<const WatchedAccess> watched_accesses;  // If the segment is memoized.
   HeapActivity heap_activity;
-  uint64_t access_count = 0;  // As max_step_accesses counts them.
-  uint64_t access_hash = 0;   // Of the addresses that the segment accesses.
+  uint64_t access_count = 0;                // As max_step_accesses counts them.
+  uint64_t access_hash = 0;                 // Of the addresses that the segment accesses.
+  const FusedSteps* fused_steps = nullptr;  // Only from Machine::run_fused_steps.
 };
 
 // The write of an operation to its object.
@@ -50,6 +54,14 @@ class Machine : public GuestMemory {
 
   // The result is valid until the next call. Its request is never Service::kSystemCall.
   virtual const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) = 0;
+
+  // Runs steps of `plan` from its first operation, at which `thread` is suspended, as one segment.
+  // If the result has no `fused_steps`, guest memory is undefined.
+  virtual const SegmentResult& run_fused_steps(ThreadId /*thread*/, const Context& /*context*/,
+                                               const FusionPlan& /*plan*/) {
+    static constexpr SegmentResult kNoSteps{};
+    return kNoSteps;
+  }
 
   // These return false if the access faults. `size` is at most sizeof(Word).
   virtual bool read_word(uint64_t address, uint32_t size, Word& value) = 0;

@@ -329,6 +329,8 @@ void describe_ending(const Scheduler& scheduler, runtime_api::ScheduleResult& re
       result.detail = result.findings.back().message +
                       " after an extended time slice; if the test ends by itself, raise max_steps";
     }
+  } else if (scheduler.get_ending() == Ending::kFailedFusion) {
+    result.summary.status = ScheduleStatus::kNeedsReplay;
   } else if (scheduler.get_ending() == Ending::kTooLongForUndoLog) {
     result.summary.status = ScheduleStatus::kNeedsReplay;
     result.detail = scheduler.get_step_limits().is_long_test()

@@ -153,6 +153,12 @@ bool LoopPolicy::note_step(const Operation& operation, Word old_state, Word repl
     }
   }
 
+  return note_possible_poll(operation, is_changed);
+}
+
+bool LoopPolicy::note_possible_poll(const Operation& operation, bool is_changed) {
+  const ThreadId thread = operation.thread;
+  const OperationKind kind = operation.request.header.operation;
   bool is_poll = false;
   if (is_atomic_operation(kind) && is_changed) {
     polling_loops_.note_progress();
@@ -221,6 +227,10 @@ void LoopPolicy::note_segment(const SegmentResult& segment) {
     state_.spins.note_shared_write(state_.get_running_thread());
     state_.progress.wrote_since_lock = true;
   }
+  note_possible_scan(segment);
+}
+
+void LoopPolicy::note_possible_scan(const SegmentResult& segment) {
   if (polling_loops_.is_repeating_without_progress() && polling_loops_.note_segment(segment)) {
     state_.sync.clock.note_change();
   }
@@ -237,6 +247,10 @@ void LoopPolicy::note_arrival(bool has_polled_clock) {
   if (!state_.sync.deviations.get_taken_deviations().empty()) state_.spins.note_side_effect(thread);
   const auto verdict = state_.spins.note_arrival(thread, state_.progress.step_count,
                                                  suspended.context, suspended.request);
+  if (verdict == SpinDetector::Verdict::kUndecided) {
+    state_.ending = Ending::kFailedFusion;
+    return;
+  }
   if (verdict == SpinDetector::Verdict::kRunning) {
     const Request& request = suspended.request;
     if (request.header.operation == OperationKind::kConditionSignal) {
@@ -309,6 +323,10 @@ bool LoopPolicy::postpone_interruption(ThreadId thread) {
 }
 
 LoopId LoopPolicy::locate_loop() {
+  if (state_.is_step_fused) {
+    state_.ending = Ending::kFailedFusion;
+    return restricted_loops_.get_current_loop(state_.get_running_thread());
+  }
   const ThreadId thread = state_.get_running_thread();
   const LoopId loop = state_.intern_call_stack(state_.threads[thread].context);
   restricted_loops_.set_current_loop(thread, loop);

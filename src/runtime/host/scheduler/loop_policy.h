@@ -34,13 +34,15 @@ class LoopPolicy {
   bool resume_loops_before_relock(const ThreadSet& waiters);
   // Returns the enabled threads that fair scheduling and the starvation check allow.
   ThreadSet select_fair_threads();
-  // For the same thread and enabled threads as at the last step, none of which these rules
-  // excluded: whether they exclude none now either.
+  // For the same thread and enabled threads as at the last step: whether these rules exclude the
+  // same threads.
   bool is_choice_unchanged() const {
     return !fairness_.has_pending_yield() &&
            !starvation_check_.is_due(state_.progress.step_count, true) &&
            !extensions_.has_extension();
   }
+  // The first step before which the StarvationCheck may interrupt the previous thread.
+  uint64_t get_starvation_step() const { return starvation_check_.get_due_step(); }
   // Whether a switch away from the previous thread is free although that thread may run.
   bool is_preemption_free() const;
   // Starts the SliceExtensions among the step's forced `deviations`.
@@ -57,6 +59,9 @@ class LoopPolicy {
   // Returns whether the running thread has proved to poll without end.
   bool note_step(const Operation& operation, Word old_state, Word reply);
   void note_segment(const SegmentResult& segment);
+  // The parts of those two calls that concern PollingLoops.
+  bool note_possible_poll(const Operation& operation, bool is_changed);
+  void note_possible_scan(const SegmentResult& segment);
   // The running thread has reached its next visible operation.
   void note_arrival(bool has_polled_clock);
   // Offers IneffectiveYields if the running thread is about to lose priority by its own yields.

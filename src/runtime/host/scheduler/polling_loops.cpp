@@ -130,6 +130,29 @@ bool PollingLoops::advance_loop(size_t index, const Step& step, bool is_kept_vis
   return !loop.is_extended;
 }
 
+uint64_t PollingLoops::count_uneventful_steps(uint32_t step, const UseCounts& use_counts,
+                                              bool makes_progress) const {
+  int64_t count = INT32_MAX;
+  for (size_t index = makes_progress ? 1 : 0; index < loops_.size(); ++index) {
+    const Loop& loop = loops_[index];
+    const PollLimit& limit = kPollLimits[index];
+    const int64_t use_count = use_counts[index].count;
+    count = std::min(count,
+                     loop.is_extended
+                         ? std::min(max_steps_ / kPollDivisor - use_count,
+                                    int64_t{max_steps_ / kStepDivisor} - (step - loop.first_step))
+                         : std::max(int64_t{limit.total_count} - series_[index].poll_count,
+                                    limit.same_object_count - use_count));
+  }
+  if (!makes_progress && (!idle_steps_.is_long || idle_steps_.end != step)) {
+    const IdleSteps& idle = idle_steps_;
+    const int64_t idle_count =
+        int64_t{idle.earlier_iteration_count} * idle.iteration_step_count + (idle.end - idle.begin);
+    count = std::min(count, idle.end == step ? kPollLimits[0].total_count - idle_count : 0);
+  }
+  return std::max<int64_t>(count, 0);
+}
+
 bool PollingLoops::can_extend(const Loop& loop, const Step& step) const {
   return !waiting_loop_identities_.contains(loop.identity) &&
          has_spare_steps(step.remaining_step_count);

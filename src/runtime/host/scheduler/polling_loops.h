@@ -65,6 +65,11 @@ class PollingLoops {
   // Returns whether the segment is a part of a scan.
   bool note_segment(const SegmentResult& segment);
 
+  // Estimates how many steps from `step` on can poll the object with `use_counts` without a verdict
+  // or a call of the LoopLocator.
+  uint64_t count_uneventful_steps(uint32_t step, const UseCounts& use_counts,
+                                  bool makes_progress) const;
+
   bool is_extended() const { return loops_[0].is_extended || loops_[1].is_extended; }
   uint32_t get_extended_step_count() const { return extended_step_count_; }
   // Extensions and ineffective yields start only in the first quarter of max_steps, so that they

@@ -39,19 +39,19 @@ void execute_traced_step(Scheduler& scheduler, ThreadId thread, TraceDetail trac
   }
 }
 
-void add_switch_point(std::vector<SwitchPointSpan>& spans, uint32_t step,
-                      const StepOptions& options) {
+void add_switch_points(std::vector<SwitchPointSpan>& spans, uint32_t step, uint32_t step_count,
+                       const StepOptions& options) {
   const ThreadSet alternatives = options.enabled - make_singleton(options.default_thread);
   if (alternatives.empty()) return;
   if (!spans.empty()) {
     SwitchPointSpan& last = spans.back();
     if (last.first_step + last.step_count == step && last.alternatives == alternatives &&
         last.is_preemption == options.is_preemptive && last.kind == ChoiceKind::kThread) {
-      ++last.step_count;
+      last.step_count += step_count;
       return;
     }
   }
-  spans.push_back({step, 1, alternatives, options.is_preemptive});
+  spans.push_back({step, step_count, alternatives, options.is_preemptive});
 }
 
 // Returns why `thread` cannot be forced, or an empty string.
@@ -269,6 +269,9 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
       run_guided_step(scheduler, *options, *guided_sampler, result);
     } else if (sampler && step < switch_step_limit) {
       run_sampled_step(scheduler, *options, *sampler, request.trace_detail, result);
+    } else if (request.trace_detail == TraceDetail::kNone) {
+      offer_stalls(scheduler, *options);
+      scheduler.execute_default_steps(next_entry != prefix.end() ? next_entry->step : UINT32_MAX);
     } else {
       execute_traced_step(scheduler, offer_stalls(scheduler, *options), request.trace_detail,
                           result);
@@ -280,7 +283,9 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
     if (has_entry) result.switch_points.clear();
     if (step >= switch_step_limit) continue;
     if (deviations.has_children()) deviations.append_spans(result.switch_points);
-    if (!has_entry) add_switch_point(result.switch_points, step, *options);
+    if (has_entry) continue;
+    add_switch_points(result.switch_points, step,
+                      std::min(progress.step_count, switch_step_limit) - step, *options);
   }
 
   runtime_api::ScheduleSummary& summary = result.summary;

@@ -6,10 +6,10 @@
 
 #include "runtime/host/detect/detector.h"
 #include "runtime/host/detect/stack_table.h"
+#include "runtime/host/model/fingerprint.h"
 #include "runtime/host/model/heap_reuse.h"
 #include "runtime/host/scheduler/blocked_threads.h"
 #include "runtime/host/scheduler/deadlines.h"
-#include "runtime/host/scheduler/fingerprint.h"
 #include "runtime/host/scheduler/first_calls.h"
 #include "runtime/host/scheduler/framework_phases.h"
 #include "runtime/host/scheduler/spin_detector.h"
@@ -24,6 +24,7 @@ struct ScheduleProgress {
   uint64_t queried_name_mask;  // As in Record.
   uint32_t step_count;
   uint32_t sequential_step_count;  // As defined by StepLimits.
+  uint32_t fused_step_count;
   uint32_t prefix_entry_count;
   uint32_t preemption_count;
   uint32_t deferred_end_step;  // Of a deferred iteration that a preemption or stall has started.
@@ -50,6 +51,7 @@ enum class Ending {
   kNoEnabledThread,
   kStepLimit,
   kTooLongForUndoLog,
+  kFailedFusion,  // The schedule must run again; see StepFusion.
 };
 
 struct ScheduleState {
@@ -109,6 +111,7 @@ struct ScheduleState {
   ThreadSet enabled;
   ThreadSet waiting;               // Blocked, with a deadline in the future.
   bool is_first_creation = false;  // Whether the step creates thread 1.
+  bool is_step_fused = false;      // If so, the stack of the running thread is unknown.
   std::optional<Ending> ending;
 };
 

@@ -7,17 +7,6 @@
 namespace heddle::runtime {
 namespace {
 
-// Hashes all fields except `enabled`.
-uint64_t hash_step(const runtime_api::Step& step) {
-  static_assert(std::has_unique_object_representations_v<runtime_api::Step> &&
-                offsetof(runtime_api::Step, enabled) == 0);
-  struct Parts {
-    ThreadSet enabled;
-    std::array<uint64_t, 4> other_words;
-  };
-  return hash_words(std::bit_cast<Parts>(step).other_words);
-}
-
 uint64_t hash_deviations(std::span<const runtime_api::Deviation> deviations) {
   uint64_t hash = 0;
   for (const runtime_api::Deviation& deviation : deviations) {
@@ -36,11 +25,39 @@ void Scheduler::start_main(const Context& context) {
 void Scheduler::resume_after_rollback() {
   state_.ending.reset();
   is_choice_repeatable_ = false;
+  fusion_.resume_after_rollback();
   state_.sync.displaced_value.reset();
   state_.detector.resume_after_rollback();
 }
 
 runtime_api::Step Scheduler::execute_step(ThreadId thread) {
+  fusion_.leave_loop();
+  return execute_single_step(thread);
+}
+
+void Scheduler::execute_default_steps(uint32_t step_limit) {
+  const ThreadId thread = options_.default_thread;
+  if (fusion_.is_in_loop()) [[unlikely]] {
+    const uint32_t max_count =
+        std::min(step_limit - state_.progress.step_count, count_steps_below_limits());
+    if (fusion_.begin_step(thread, max_count)) return execute_fused_steps();
+    if (state_.ending) return;
+  }
+  execute_single_step(thread);
+  if (is_fusion_enabled_) fusion_.end_step(thread, runner_.get_only_segment());
+}
+
+void Scheduler::execute_fused_steps() {
+  const ThreadId thread = options_.default_thread;
+  for (uint32_t count = std::min(fusion_.get_fused_step_count(), count_steps_with_same_choice());
+       count != 0; --count) {
+    count_step({});
+    time_.begin_step(thread, thread);
+    fusion_.apply_fused_step();
+  }
+}
+
+runtime_api::Step Scheduler::execute_single_step(ThreadId thread) {
   ScheduleProgress& progress = state_.progress;
   runtime_api::Step step{.enabled = options_.enabled, .thread = thread};
   const bool is_stall = state_.sync.deviations.is_taken(ChoiceKind::kStall);

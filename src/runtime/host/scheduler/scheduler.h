@@ -8,6 +8,7 @@
 //   OperationExecutor  visible operations
 //   ServiceExecutor    all other requests
 //   ThreadRunner       the segments of a step
+//   StepFusion         the iterations of tight loops as one segment
 //
 // prepare_step applies the rules in this order:
 //
@@ -31,6 +32,7 @@
 // All state that outlasts a step is in the undo log.
 #pragma once
 
+#include "runtime/host/scheduler/step_fusion.h"
 #include "runtime/host/scheduler/thread_runner.h"
 #include "runtime_api/messages.h"
 
@@ -57,6 +59,13 @@ class Scheduler {
   // Call these two alternately, until prepare_step returns null.
   const StepOptions* prepare_step();
   runtime_api::Step execute_step(ThreadId thread);
+  // As execute_step for the default thread, if the steps below `step_limit` have no prefix entry
+  // and need no description. It may execute further steps that have the same options.
+  void execute_default_steps(uint32_t step_limit);
+  // Lets that function use Machine::run_fused_steps.
+  void enable_fusion() { is_fusion_enabled_ = true; }
+  // Whether a rollback may return to the state before the next step.
+  bool can_mark_position() const { return !has_ended() && !fusion_.is_unconfirmed(); }
   // Call this before execute_step, and after the offer of stalls, if the step has forced
   // `deviations`. No step offers SliceExtensions by itself: restrict_switch_points adds them.
   void take_slice_extension(std::span<const PrefixEntry> deviations) {
@@ -106,13 +115,18 @@ class Scheduler {
 
  private:
   // In scheduler_choices.cpp.
+  const StepOptions* choose_options();
   bool is_choice_unchanged();
+  uint32_t count_steps_with_same_choice() const;
   uint32_t count_steps_below_limits() const;
+  uint32_t get_max_logged_step_count() const;
   std::optional<Ending> check_step_limits();
   void prioritize_timer_thread();
   bool enable_some_thread();
   ThreadSet list_spurious_wakeups() const;
 
+  runtime_api::Step execute_single_step(ThreadId thread);
+  void execute_fused_steps();
   void count_step(const runtime_api::Step& step);
   bool switch_threads(ThreadId thread, bool is_preemption);
 
@@ -123,14 +137,17 @@ class Scheduler {
   ServiceExecutor services_{state_, loops_, time_};
   ThreadRunner runner_{state_, loops_, time_, operations_, services_};
 
+  StepFusion fusion_{state_, loops_, time_};
+  bool is_fusion_enabled_ = false;
   uint32_t unlogged_sequential_step_count_ = 0;  // Constant once the undo log has started.
   std::vector<SwitchPointSpan> sequential_spans_;
 
   // These describe the last step. A rollback resets is_choice_repeatable_.
   StepOptions options_;
   bool is_sequential_step_ = false;
-  bool is_choice_repeatable_ = false;  // Whether no rule has changed the plain choice of the step.
+  bool is_choice_repeatable_ = false;  // Whether no rule but Fairness has affected the options.
   uint32_t repeatable_step_end_ = 0;
+  ThreadSet repeatable_enabled_;
 };
 
 }  // namespace heddle::runtime

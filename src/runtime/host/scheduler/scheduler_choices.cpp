@@ -5,9 +5,13 @@
 
 namespace heddle::runtime {
 
-using runtime_api::kMaxLoggedStepCount;
-
 const StepOptions* Scheduler::prepare_step() {
+  const StepOptions* options = choose_options();
+  if (options == nullptr) fusion_.end_schedule();
+  return options;
+}
+
+const StepOptions* Scheduler::choose_options() {
   if (state_.ending) return nullptr;
   state_.undo_log.modify(state_.progress);
   if (!state_.undo_log.is_logging())
@@ -57,12 +61,12 @@ const StepOptions* Scheduler::prepare_step() {
   options_.enabled = schedulable;
   options_.stalls = state_.waiting;
   if (state_.sync.timer_thread != ThreadSet::kEnd) prioritize_timer_thread();
-  is_choice_repeatable_ = options_.default_thread == previous &&
-                          options_.enabled == state_.enabled && time_.is_idle() &&
-                          options_.excluded.empty() && options_.is_preemptive &&
-                          state_.settings.max_spurious_events == 0;
-  if (is_choice_repeatable_)
+  is_choice_repeatable_ = options_.default_thread == previous && options_.is_preemptive &&
+                          time_.is_idle() && state_.settings.max_spurious_events == 0;
+  if (is_choice_repeatable_) {
     repeatable_step_end_ = state_.progress.step_count + count_steps_below_limits();
+    repeatable_enabled_ = state_.enabled;
+  }
   return &options_;
 }
 
@@ -75,7 +79,15 @@ bool Scheduler::is_choice_unchanged() {
     return false;
   }
   state_.update_candidates();
-  return state_.enabled == options_.enabled;
+  return state_.enabled == repeatable_enabled_;
+}
+
+// Returns a number of steps, from the prepared one on, that have the same options if they change no
+// input of the rules but the step counts.
+uint32_t Scheduler::count_steps_with_same_choice() const {
+  if (!is_choice_repeatable_ || !loops_.is_choice_unchanged()) return 1;
+  return std::min<uint64_t>(repeatable_step_end_, loops_.get_starvation_step()) -
+         state_.progress.step_count;
 }
 
 // Returns a number of steps, from the next one on, that check_step_limits is sure to allow.
@@ -84,10 +96,15 @@ uint32_t Scheduler::count_steps_below_limits() const {
   uint32_t count =
       state_.limits.count_steps_until_limit(counts, state_.progress.has_passed_step_limit);
   if (!state_.undo_log.is_logging()) return count;
-  count =
-      std::min(count, kMaxLoggedStepCount - (counts.sequential - unlogged_sequential_step_count_));
-  return state_.limits.is_long_test() ? std::min(count, kMaxLoggedStepCount - counts.concurrent)
-                                      : count;
+  count = std::min(
+      count, get_max_logged_step_count() - (counts.sequential - unlogged_sequential_step_count_));
+  return state_.limits.is_long_test()
+             ? std::min(count, get_max_logged_step_count() - counts.concurrent)
+             : count;
+}
+
+uint32_t Scheduler::get_max_logged_step_count() const {
+  return runtime_api::kMaxLoggedStepCount + state_.progress.fused_step_count;
 }
 
 // Linux sends the signal of a timer whether or not the program's threads run.
@@ -116,8 +133,8 @@ std::optional<Ending> Scheduler::check_step_limits() {
     progress.has_passed_step_limit = true;
   }
   const bool is_too_long =
-      counts.sequential - unlogged_sequential_step_count_ > kMaxLoggedStepCount ||
-      (limits.is_long_test() && counts.concurrent > kMaxLoggedStepCount);
+      counts.sequential - unlogged_sequential_step_count_ > get_max_logged_step_count() ||
+      (limits.is_long_test() && counts.concurrent > get_max_logged_step_count());
   if (is_too_long && state_.undo_log.is_logging()) return Ending::kTooLongForUndoLog;
   return std::nullopt;
 }

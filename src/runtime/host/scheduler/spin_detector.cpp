@@ -38,11 +38,6 @@ bool is_relative_sleep(const Request& request) {
   return request.header.operation == OperationKind::kSleep && request.value != 0;
 }
 
-// Preserves the order of signed integers of `size` bytes, which must not be 0.
-__int128 to_signed_rank(Word state, uint32_t size) {
-  return static_cast<__int128>(state << 8 * (sizeof(Word) - size));
-}
-
 }  // namespace
 
 SpinDetector::SpinDetector(SyncState& sync, uint32_t max_loop_iterations)
@@ -53,6 +48,7 @@ SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, uint32_t step_
   UndoLog& undo_log = sync_.undo_log;
   ThreadHistory& history = histories_[thread];
   const Verdict verdict = find_loop(thread, context, request);
+  if (verdict == Verdict::kUndecided) return verdict;
   if (history.confirmation_steps_left != 0) {
     if (verdict == Verdict::kRunning) {
       undo_log.modify(history.confirmation_steps_left) = 0;
@@ -181,18 +177,77 @@ bool SpinDetector::stops_at_counter(ThreadId thread) {
   return true;
 }
 
+// After one round of the index, the undo log has all visits of its last marked position.
+bool SpinDetector::needs_replaced_visit(ThreadId thread, uint32_t number) {
+  if (number < kVisitCapacity) return false;
+  FirstVisit& first = first_visits_[thread];
+  if (const uint64_t mark_count = sync_.undo_log.get_mark_count(); first.mark_count != mark_count) {
+    first = {mark_count, number};
+  }
+  return number - first.number < kVisitCapacity;
+}
+
+void SpinDetector::save_visit(ThreadId thread, uint32_t number) {
+  sync_.undo_log.modify(visits_[thread].tags[number % kVisitCapacity / kTagBlockSize]);
+  sync_.undo_log.modify(get_visit(thread, number));
+}
+
+bool SpinDetector::add_fused_steps(ThreadId thread, const FusionPlan& plan,
+                                   const FusedSteps& steps) {
+  VisitNumbers& numbers = sync_.undo_log.modify<VisitNumbers>(histories_[thread]);
+  const uint32_t first = numbers.end;
+  for (uint32_t number = numbers.begin; number <= first; ++number) {
+    const Visit& visit = get_visit(thread, number);
+    const uint64_t key = visit.hash ^ (plan.compares_stacks ? visit.stack.top : 0);
+    if (visit.is_fused && plan.compares_stacks && visit.stack.top == 0) return false;
+    if (!steps.first_key_filter[key % steps.first_key_filter.size()]) continue;
+    const auto keys = steps.get_first_keys();
+    const size_t index = std::ranges::find(keys, key) - keys.begin();
+    if (index != keys.size() && first + index - number < kMaxLoopLength) return false;
+  }
+
+  std::array<Visit, kMaxFusedPeriod> iteration;
+  for (uint32_t position = 0; position < plan.period; ++position) {
+    iteration[position] = get_visit(thread, first - plan.period + position);
+    iteration[position].is_fused = true;
+  }
+  const uint32_t end = first + steps.step_count;
+  const Visit pending = sync_.undo_log.modify(get_visit(thread, first));
+  // Before the last kMaxLoopLength visits, only the operations matter.
+  const uint32_t begin = end - std::min<uint32_t>(steps.step_count, kVisitCapacity - 1);
+  const bool saves_visits =
+      end >= kVisitCapacity && needs_replaced_visit(thread, std::max(first + 1, kVisitCapacity));
+  for (uint32_t number = begin, position = (begin - first) % plan.period; number <= end; ++number) {
+    if (saves_visits) save_visit(thread, number);
+    get_visit(thread, number) = iteration[position];
+    if (++position == plan.period) position = 0;
+  }
+  if (begin == first) {
+    Visit& visit = get_visit(thread, first);
+    visit.hash = pending.hash;
+    visit.stack = pending.stack;
+    visit.is_fused = pending.is_fused;
+  }
+  uint32_t number = end - steps.get_last_visits().size();
+  for (const FusedSteps::Visit& fused : steps.get_last_visits()) {
+    get_visit(thread, number).old_state = {fused.previous_state, 0};
+    Visit& visit = get_visit(thread, ++number);
+    visit.hash = fused.hash;
+    visit.stack = {fused.stack_top_hash, 0};
+    get_tag(thread, number) = make_visit_tag(fused.hash, fused.stack_top_hash);
+  }
+  numbers = {std::max(numbers.begin, end - std::min(end, kMaxLoopLength - 1)), end};
+  return true;
+}
+
 SpinDetector::Verdict SpinDetector::find_loop(ThreadId thread, const Context& context,
                                               const Request& request) {
   const ThreadHistory& history = histories_[thread];
-  const uint32_t index = history.end % kVisitCapacity;
-  TagBlock& tags = visits_[thread].tags[index / kTagBlockSize];
   Visit& visit = get_visit(thread, history.end);
-  if (history.end >= kVisitCapacity) {
-    sync_.undo_log.modify(tags);
-    sync_.undo_log.modify(visit);
-  }
+  if (needs_replaced_visit(thread, history.end)) save_visit(thread, history.end);
   __builtin_prefetch(&get_visit(thread, history.end + kPrefetchedVisitCount), 1);
-  visit.hash = hash_words(context) ^ std::rotl(hash_words(request), 1);
+  visit.hash = hash_arrival(context, request);
+  visit.is_fused = false;
   visit.stack = {};
 
   Verdict verdict = Verdict::kRunning;
@@ -203,7 +258,7 @@ SpinDetector::Verdict SpinDetector::find_loop(ThreadId thread, const Context& co
       visit.stack.top = sync_.machine.hash_stack_top(thread, context);
     if (history.begin != history.end) verdict = search_visits(thread, context);
   }
-  tags[index % kTagBlockSize] = make_visit_tag(visit.hash, visit.stack.top);
+  get_tag(thread, history.end) = make_visit_tag(visit.hash, visit.stack.top);
   return verdict;
 }
 
@@ -251,6 +306,10 @@ SpinDetector::Verdict SpinDetector::search_visits(ThreadId thread, const Context
     const Visit& earlier = get_visit(thread, number);
     if (earlier.hash != visit.hash || (earlier.stack.top != hashes.top && earlier.stack.top != 0))
       return false;
+    if (earlier.is_fused) {
+      verdict = Verdict::kUndecided;
+      return true;
+    }
     if (hashes.full == 0 && stack.size() > kStackTopBytes)
       hashes.full = sync_.machine.hash_memory(stack);
     if (earlier.stack.top == 0 || earlier.stack.full != hashes.full) return false;

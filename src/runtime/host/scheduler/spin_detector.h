@@ -24,7 +24,7 @@
 #include <array>
 #include <functional>
 
-#include "runtime/host/model/primitive.h"
+#include "runtime/host/model/fused_steps.h"
 
 namespace heddle::runtime {
 
@@ -35,6 +35,7 @@ class SpinDetector {
     kSpinning,
     kSpinningWithChanges,  // Each iteration changes an object and restores it, as locking does.
     kLeftLoop,             // It was disabled as spinning, but has left its loop unaided.
+    kUndecided,            // The arrival may repeat one of add_fused_steps.
   };
 
   SpinDetector(SyncState& sync, uint32_t max_loop_iterations);
@@ -45,6 +46,22 @@ class SpinDetector {
                        const Request& request);
   // The operation of the last arrival has been executed, on an object that held `old_state`.
   void note_step(const Operation& operation, Word old_state);
+  // These four are for StepFusion. The first describes the last step of `thread`.
+  uint64_t get_last_state(ThreadId thread) const {
+    return get_visit(thread, histories_[thread].end - 1).old_state[0];
+  }
+  // Returns the hash_arrival of the pending visit, or of the one `distance` steps earlier.
+  uint64_t get_arrival_hash(ThreadId thread, uint32_t distance) const {
+    return get_visit(thread, histories_[thread].end - distance).hash;
+  }
+  // Whether arrivals of `thread` that repeat no visit change nothing but its visits.
+  bool is_steady(ThreadId thread) const {
+    return histories_[thread].granted_step_count == 0 && sets_.plain_readers.empty();
+  }
+  // Adds the visits of `steps`, which repeat the last iteration of `thread`. Returns false if one
+  // of them may equal an earlier visit.
+  bool add_fused_steps(ThreadId thread, const FusionPlan& plan, const FusedSteps& steps);
+
   // `thread` has changed the object at `address`.
   void note_change(ThreadId thread, uint64_t address, SyncObject& object) {
     if (object.observers.size() > (object.observers.contains(thread) ? 1 : 0)) {
@@ -97,7 +114,7 @@ class SpinDetector {
   bool is_livelock(uint32_t step_count) const;
 
  private:
-  static constexpr uint32_t kMaxLoopLength = 256;
+  static constexpr uint32_t kMaxLoopLength = kSpinWindowSize;
   static constexpr uint32_t kVisitCapacity = 2048;
 
   // Each is 0 if it was not computed.
@@ -120,6 +137,7 @@ class SpinDetector {
     bool is_sleep;
     bool is_robust_lock;
     bool is_plain_load;  // Its object may change without a step.
+    bool is_fused;       // Its hashes of the stack may be unknown.
 
     bool overlaps(AddressRange range) const {
       return address < range.end && address + size > range.begin;
@@ -179,6 +197,12 @@ class SpinDetector {
   Visit& get_visit(ThreadId thread, uint32_t number) const {
     return visits_[thread].details[number % kVisitCapacity];
   }
+  // Whether the undo log needs the visit that visit `number` replaces.
+  bool needs_replaced_visit(ThreadId thread, uint32_t number);
+  void save_visit(ThreadId thread, uint32_t number);
+  uint32_t& get_tag(ThreadId thread, uint32_t number) const {
+    return visits_[thread].tags[number % kVisitCapacity / kTagBlockSize][number % kTagBlockSize];
+  }
   Verdict find_loop(ThreadId thread, const Context& context, const Request& request);
   Verdict search_visits(ThreadId thread, const Context& context);
   // Calls `visit` with the number of each earlier visit whose tag `matches`, the latest first,
@@ -203,6 +227,12 @@ class SpinDetector {
   ThreadSets sets_;
   SpinSeries spin_series_{};
   std::array<ThreadHistory, kMaxThreadCount> histories_{};
+  // The number of each thread's first new visit since the undo log had `mark_count`.
+  struct FirstVisit {
+    uint64_t mark_count;
+    uint32_t number;
+  };
+  std::array<FirstVisit, kMaxThreadCount> first_visits_{};
   Visits* const visits_ =
       reinterpret_cast<Visits*>(reserve_host_memory(kMaxThreadCount * sizeof(Visits)));
 };

@@ -27,6 +27,11 @@ class StarvationCheck {
            (!can_previous_thread_run || get_burst_step_count(step) >= period_step_count_);
   }
 
+  // The first step for which is_due holds if the previous thread keeps running.
+  uint64_t get_due_step() const {
+    return std::max(state_.next_step, burst_begin_ + period_step_count_);
+  }
+
   // Returns the members of `enabled` that were enabled at an earlier call and have not run since.
   ThreadSet find_starved_threads(uint32_t step, ThreadId previous_thread,
                                  const ThreadSet& enabled) {

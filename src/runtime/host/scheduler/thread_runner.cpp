@@ -29,7 +29,8 @@ void ThreadRunner::run_thread(ThreadId thread, Word reply) {
 // Returns whether `thread` has reached a visible operation.
 bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
   SuspendedThread& suspended = state_.undo_log.modify(state_.threads[thread]);
-  for (uint64_t service_count = 0; !state_.ending;) {
+  only_segment_ = nullptr;
+  for (uint64_t service_count = 0, index = 0; !state_.ending; ++index) {
     const SegmentResult& first_part =
         state_.sync.machine.run_segment(thread, suspended.context, reply);
     const SegmentResult& segment =
@@ -61,7 +62,10 @@ bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
       continue;
     }
     suspended.object = &state_.sync.get_object(suspended.request.object);
-    if (!header.is_silent || !state_.blocked.is_ready(thread)) return true;
+    if (!header.is_silent || !state_.blocked.is_ready(thread)) {
+      if (index == 0) only_segment_ = &segment;
+      return true;
+    }
     reply = operations_.execute_operation(thread, nullptr);
   }
   return false;
@@ -72,6 +76,7 @@ bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
 // it has ended the schedule.
 bool ThreadRunner::run_step_hook(ThreadId thread) {
   constexpr uint64_t kRedZoneBytes = 128;
+  only_segment_ = nullptr;
   SuspendedThread& suspended = state_.threads[thread];
   const Request pending_request = suspended.request;
   Context context = suspended.context;

@@ -17,6 +17,8 @@ class ThreadRunner {
   // Runs `thread` from `reply` until its next visible operation, its end or the end of the
   // schedule.
   void run_thread(ThreadId thread, Word reply);
+  // Returns null unless that has taken exactly one segment, which has ended at a visible operation.
+  const SegmentResult* get_only_segment() const { return only_segment_; }
 
  private:
   bool run_segments(ThreadId thread, Word reply);
@@ -32,6 +34,7 @@ class ThreadRunner {
 
   // These last for one step.
   uint64_t service_loop_state_hash_ = 0;
+  const SegmentResult* only_segment_ = nullptr;
   SegmentResult joined_segment_;
   AccessUnion joined_accesses_;
 };

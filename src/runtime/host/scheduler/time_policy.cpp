@@ -148,21 +148,31 @@ void TimePolicy::note_sliced_step(const Operation& operation, bool is_changed) {
   if (!slices_.note_step({operation.thread, is_idle, is_flag_poll, is_lock_operation(kind)}))
     return;
 
-  std::optional<TimeSlices::EarliestDeadline> deadline;
-  if (const ThreadSet waiting =
-          (state_.waiting & deadlines_.get_timed_threads()) - deadlines_.get_due_threads();
-      !waiting.empty()) {
-    const Deadlines::Wait& wait = deadlines_.find_earliest_wait(waiting);
-    const bool is_short = wait.duration_ns <= Deadlines::kMaxShortWaitNs;
-    deadline = {wait.deadline_ns - clock_.get_time_ns(), is_short,
-                wait.is_sleep || (is_short && deadlines_.has_sleeper(waiting))};
-  }
-  const uint32_t max_step_count =
-      state_.get_remaining_step_count() / kPeriodDivisor / std::max(state_.enabled.size(), 1U);
-  if (slices_.check_slice(operation.thread, deadline, max_step_count) &&
+  const std::optional<TimeSlices::EarliestDeadline> deadline = find_earliest_deadline();
+  if (slices_.check_slice(operation.thread, deadline, get_max_slice_step_count()) &&
       !loops_.postpone_interruption(operation.thread)) {
     slices_.end_slice(operation.thread, deadline);
   }
+}
+
+std::optional<TimeSlices::EarliestDeadline> TimePolicy::find_earliest_deadline() const {
+  const ThreadSet waiting =
+      (state_.waiting & deadlines_.get_timed_threads()) - deadlines_.get_due_threads();
+  if (waiting.empty()) return std::nullopt;
+  const Deadlines::Wait& wait = deadlines_.find_earliest_wait(waiting);
+  const bool is_short = wait.duration_ns <= Deadlines::kMaxShortWaitNs;
+  return {{wait.deadline_ns - clock_.get_time_ns(), is_short,
+           wait.is_sleep || (is_short && deadlines_.has_sleeper(waiting))}};
+}
+
+uint32_t TimePolicy::get_max_slice_step_count() const {
+  return state_.get_remaining_step_count() / kPeriodDivisor / std::max(state_.enabled.size(), 1U);
+}
+
+uint64_t TimePolicy::count_uneventful_steps(bool are_steps_idle) const {
+  if (!slices_.has_period()) return UINT64_MAX;
+  return slices_.count_uneventful_steps(state_.get_running_thread(), find_earliest_deadline(),
+                                        get_max_slice_step_count(), are_steps_idle);
 }
 
 void TimePolicy::note_thread_creation(ThreadId parent, ThreadId child) {

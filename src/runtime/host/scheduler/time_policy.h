@@ -33,6 +33,9 @@ class TimePolicy {
   // Returns the members of `schedulable` that the time slices prefer.
   ThreadSet select_preferred_threads(const ThreadSet& schedulable);
 
+  // Estimates how many more steps the previous thread can run before its slice ends.
+  uint64_t count_uneventful_steps(bool are_steps_idle) const;
+
   // The events of a step, in their order.
 
   // `thread` runs the step in place of `default_thread`, or is that thread.
@@ -93,6 +96,8 @@ class TimePolicy {
 
   ThreadSet update_period();
   void note_sliced_step(const Operation& operation, bool is_changed);
+  std::optional<TimeSlices::EarliestDeadline> find_earliest_deadline() const;
+  uint32_t get_max_slice_step_count() const;
   void stall_until_deadline(TimeJumps::Cause cause);
   void add_stall(TimeJumps::Cause cause, uint64_t begin_ns, uint64_t work_time_ns = 0);
   bool add_time_jump(TimeJumps::Cause cause, uint64_t duration_ns, const Context& context);

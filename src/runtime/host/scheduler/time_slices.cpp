@@ -118,6 +118,23 @@ bool TimeSlices::check_slice(ThreadId thread, const std::optional<EarliestDeadli
          (!may_be_bounded_spin && slice.step_count >= compute_slice_size(thread, deadline));
 }
 
+uint64_t TimeSlices::count_uneventful_steps(ThreadId thread,
+                                            const std::optional<EarliestDeadline>& deadline,
+                                            uint32_t max_step_count, bool are_steps_idle) const {
+  if (exhausted_.contains(thread)) return 0;
+  const Slice& slice = slices_[thread];
+  const auto count_until = [](uint64_t count, uint64_t limit) {
+    return limit - std::min(count, limit);
+  };
+  uint64_t count = count_until(slice.step_count, compute_slice_size(thread, deadline));
+  if (are_steps_idle &&
+      slice.idle_step_count + std::min<uint64_t>(count, kMinIdleStepCount) >= kMinIdleStepCount) {
+    count = count_until(slice.idle_step_count, get_max_idle_step_count());
+  }
+  // The steps lower `max_step_count` too.
+  return deadline ? std::min(count, count_until(slice.step_count, max_step_count) / 2) : count;
+}
+
 void TimeSlices::end_slice(ThreadId thread, const std::optional<EarliestDeadline>& deadline) {
   exhaust_thread(thread);
   undo_log_.modify(period_.used_time_ns) =

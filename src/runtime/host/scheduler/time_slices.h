@@ -61,6 +61,9 @@ class TimeSlices {
   // that the schedule stays within max_steps.
   bool check_slice(ThreadId thread, const std::optional<EarliestDeadline>& deadline,
                    uint32_t max_step_count);
+  // Estimates for how many more steps check_slice returns false and has no effect.
+  uint64_t count_uneventful_steps(ThreadId thread, const std::optional<EarliestDeadline>& deadline,
+                                  uint32_t max_step_count, bool are_steps_idle) const;
   void end_slice(ThreadId thread, const std::optional<EarliestDeadline>& deadline);
   // PollingLoops has found that `thread` polls without end.
   void note_waiting_loop(ThreadId thread);

@@ -53,6 +53,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     }
     machine_.take_snapshot(scheduler_.get_detector(), undo_log_);
     undo_log_.start_logging();
+    if (monitor_marking == MonitorMarking::kOff) scheduler_.enable_fusion();
     add_checkpoint();
   }
 
@@ -83,8 +84,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     // A schedule that shares a suspect access must execute it again, to be suspected too.
     // Nor can a schedule continue from the end of another.
     const uint32_t step = scheduler_.get_progress().step_count;
-    if (step <= last_checkpoint_step_ && first_step_ + checkpoints_.size() == step &&
-        !has_unwatched_suspects() && !scheduler_.has_ended()) {
+    if (step <= last_checkpoint_step_ && step > checkpoints_.back().step &&
+        scheduler_.can_mark_position() && !has_unwatched_suspects()) {
       add_checkpoint();
       predictor_.continue_from_checkpoint(predictor_.is_predicted());
     }
@@ -96,6 +97,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   static constexpr uint64_t kMaxWatchedGranuleCount = kMebibyte / kGranuleSize;
 
   struct Checkpoint {
+    uint32_t step;
     UndoLog::Position host_position;
     MemoizingMachine::Position machine_position;
   };
@@ -222,8 +224,12 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
                         ScheduleResult& result) {
     const uint64_t hit_count = counters_[runtime_api::kHitCount];
     const uint64_t earlier_miss_tick_count = machine_.get_miss_tick_count();
-    const auto [tick_count, step_count] =
+    auto [tick_count, step_count] =
         run_steps(std::min(step, last_executed_step_), false, prefix, request, result);
+    while (scheduler_.has_ended() && scheduler_.get_ending() == Ending::kFailedFusion) {
+      ++counters_[runtime_api::kFailedFusionCount];
+      tick_count += run_steps(0, false, prefix, request, result = {}).tick_count;
+    }
     const uint64_t miss_tick_count = machine_.get_miss_tick_count() - earlier_miss_tick_count;
     policy_.note_execution({tick_count - miss_tick_count, step_count}, miss_tick_count);
     result.summary.is_reused = counters_[runtime_api::kHitCount] != hit_count;
@@ -235,7 +241,10 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     predictor_.continue_from_checkpoint(is_predicted);
     const uint32_t first_step = scheduler_.get_progress().step_count;
     const uint64_t start_ticks = __builtin_ia32_rdtsc();
+    const uint32_t first_fused_count = scheduler_.get_progress().fused_step_count;
     finish_schedule(scheduler_, prefix, request, *this, result);
+    const uint32_t fused_count = scheduler_.get_progress().fused_step_count - first_fused_count;
+    counters_[runtime_api::kFusedStepCount] += fused_count;
     const uint32_t step_count = scheduler_.get_progress().step_count - first_step;
     counters_[runtime_api::kStepCount] += step_count;
     return {__builtin_ia32_rdtsc() - start_ticks, step_count};
@@ -251,18 +260,19 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 
   void add_checkpoint() {
     scheduler_.get_detector().finish_checks();
-    if (!predictor_.is_predicted()) last_executed_step_ = first_step_ + checkpoints_.size();
-    checkpoints_.push_back({undo_log_.mark_position(), machine_.mark_position()});
+    const uint32_t step = scheduler_.get_progress().step_count;
+    if (!predictor_.is_predicted()) last_executed_step_ = step;
+    checkpoints_.push_back({step, undo_log_.mark_position(), machine_.mark_position()});
   }
 
   // Returns to the last checkpoint at or before `step`, or else to the first.
   void return_to_step(uint32_t step) {
-    const size_t index =
-        std::min<size_t>(std::max(step, first_step_) - first_step_, checkpoints_.size() - 1);
-    undo_log_.roll_back(checkpoints_[index].host_position);
-    machine_.roll_back(checkpoints_[index].machine_position);
-    checkpoints_.resize(index + 1);
-    last_executed_step_ = std::min<uint32_t>(last_executed_step_, first_step_ + index);
+    checkpoints_.erase(std::ranges::upper_bound(checkpoints_.begin() + 1, checkpoints_.end(), step,
+                                                {}, &Checkpoint::step),
+                       checkpoints_.end());
+    undo_log_.roll_back(checkpoints_.back().host_position);
+    machine_.roll_back(checkpoints_.back().machine_position);
+    last_executed_step_ = std::min(last_executed_step_, checkpoints_.back().step);
     scheduler_.resume_after_rollback();
   }
 
@@ -279,7 +289,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   Prefix snapshot_prefix_;          // The entries that were forced before the snapshot.
   uint32_t first_step_ = 0;
   uint64_t initial_state_hash_ = 0;
-  std::vector<Checkpoint> checkpoints_;  // One per step from first_step_ on.
+  std::vector<Checkpoint> checkpoints_;  // One per step from first_step_ on, unless it is fused.
   uint32_t last_checkpoint_step_ = 0;    // The current schedule takes no later checkpoint.
   uint32_t last_executed_step_ = 0;      // The later checkpoints are from predictions.
   Prefix previous_prefix_;

@@ -1,6 +1,7 @@
 // The runtime's entry point. It runs before every other constructor, suspends the dynamic loader as
 // the guest's main thread, and serves the executor's requests.
 
+#include <cpuid.h>
 #include <csignal>
 
 #include "runtime/guest/kernel/modelled_calls.h"
@@ -94,7 +95,16 @@ void receive_monitored_code(runtime_api::Mode mode) {
   serve_sessions(configuration, start, initial_arguments);
 }
 
+bool can_query_used_state() {
+  constexpr uint32_t kExtendedStateLeaf = 13;
+  constexpr uint32_t kUsedStateBit = 4;
+  std::array<uint32_t, 4> words{};
+  __cpuid_count(kExtendedStateLeaf, 1, words[0], words[1], words[2], words[3]);
+  return (words[0] & kUsedStateBit) != 0;
+}
+
 [[noreturn]] void run_host() {
+  heddle_can_query_used_state = can_query_used_state();
   const Context start = get_control_block().context;
   map_thread_area(0);
   install_signal_handlers();

@@ -4,6 +4,7 @@
 #include <immintrin.h>
 
 #include <cstdint>
+#include <cstring>
 
 namespace heddle::runtime {
 
@@ -79,6 +80,19 @@ inline void prefetch_bytes(const void* bytes, uint64_t size) {
 
 inline bool has_equal_bytes(const uint8_t* left_line, const uint8_t* right_line, uint64_t mask) {
   return (mask & ~Line::load(left_line).get_equal_bytes(Line::load(right_line))) == 0;
+}
+
+// As memcpy, but without a call for the sizes of integers.
+inline void copy_word(void* destination, const void* source, uint32_t size) {
+  if (size == sizeof(uint64_t)) {
+    std::memcpy(destination, source, sizeof(uint64_t));
+  } else if (size == sizeof(uint32_t)) {
+    std::memcpy(destination, source, sizeof(uint32_t));
+  } else if (size == 1) {
+    std::memcpy(destination, source, 1);
+  } else {
+    std::memcpy(destination, source, size);
+  }
 }
 
 }  // namespace heddle::runtime

@@ -66,6 +66,9 @@ class UndoLog {
   // Whether every rollback frees `memory`, a result of allocate, so that its changes need no entry.
   bool is_new_allocation(const void* memory) const { return memory >= marked_arena_top_; }
 
+  // Changes whenever a position is marked or restored.
+  uint64_t get_mark_count() const { return mark_count_; }
+
   // Returns a target for roll_back.
   Position mark_position() {
     forget_saved_values();
@@ -99,6 +102,7 @@ class UndoLog {
 
   void forget_saved_values() {
     marked_arena_top_ = position_.arena_top;
+    ++mark_count_;
     tag_offset_ += uint64_t{1} << kAddressBitCount;
     if (tag_offset_ == 0) saved_tags_ = {};
   }
@@ -106,6 +110,7 @@ class UndoLog {
   Position position_{reserve_host_memory(64 * kGibibyte), reserve_host_memory(64 * kGibibyte)};
   const void* marked_arena_top_ = position_.arena_top;
   bool is_logging_ = false;
+  uint64_t mark_count_ = 0;
   // Some of the values that were saved since the last marked position, which need no second copy.
   // A tag is the value's address plus tag_offset_.
   uint64_t tag_offset_ = 0;

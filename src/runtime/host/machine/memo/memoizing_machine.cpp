@@ -8,6 +8,7 @@
 #include "runtime/host/machine/memo/native_rerun.h"
 #include "runtime/host/machine/native/segment.h"
 #include "runtime/host/shadow/monitored_code.h"
+#include "runtime/host/shadow/range_marks.h"
 #include "runtime/host/support/host_allocator.h"
 
 namespace heddle::runtime {
@@ -41,6 +42,8 @@ void MemoizingMachine::take_snapshot(Detector& detector, UndoLog& undo_log) {
   follower_.emplace(memory_, cache_, parts_.images, detector.get_freed_memory(), undo_log,
                     counters_, limits_.get_tape_bytes());
   watched_accesses_.emplace(detector, *this, memory_);
+  fusion_runner_.emplace(*this, detector.get_stack_reader(), memory_, translator_,
+                         segment_collector_);
   watched_granules_ = &detector.get_watched_granules();
   has_snapshot_ = true;
   memory_.start_tracking(native_machine_.get_protections());
@@ -108,6 +111,10 @@ const SegmentResult& MemoizingMachine::run_part(const SegmentKey& key) {
   } else {
     position = memory_.mark_position();
     entry = &record_segment(key);
+  }
+  // Native code, which lists the watched accesses, cannot run several steps.
+  if (fusion_plan_ != nullptr && watched_accesses_->has_watched_access(*entry)) {
+    return edited_result_ = {};
   }
   last_segment_.entry = entry;
   has_parts_ |= entry->result.request.header.service == Service::kEndPart;
@@ -198,9 +205,14 @@ SegmentEntry* MemoizingMachine::find_entry(const SegmentKey& key) {
 SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
   std::optional<PhaseTimer> timer(counters_[kRunTicks]);
   is_in_segment_ = true;
-  SegmentResult result = execute_segment(
-      key.thread, key.context, key.reply, translator_.get_translation(key.context.rip),
-      segment_collector_, segment_.site->division.divides_segments() && watched_granules_->empty());
+  auto fused_steps = fusion_plan_ != nullptr ? std::make_unique<FusedSteps>() : nullptr;
+  SegmentResult result =
+      fused_steps != nullptr
+          ? fusion_runner_->execute_steps(key.thread, key.context, *fusion_plan_, *fused_steps)
+          : execute_segment(
+                key.thread, key.context, key.reply, translator_.get_translation(key.context.rip),
+                segment_collector_,
+                segment_.site->division.divides_segments() && watched_granules_->empty());
   is_in_segment_ = false;
   const uint64_t run_tick_count = timer->get_elapsed_ticks();
   timer.emplace(counters_[kRecordTicks]);
@@ -211,12 +223,13 @@ SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
   }
   SegmentEntry& entry =
       cache_.add_entry(recorder_.record_segment(key, result, segment_collector_.get_effects()));
+  entry.fused_steps = std::move(fused_steps);
   counters_[kMissAccessCount] += entry.result.access_count;
   ++counters_[kMissCount];
   const uint64_t tick_count = segment_.site->miss_tick_count =
       run_tick_count + timer->get_elapsed_ticks();
   // A refusal may depend on this process's use of memory.
-  if (request.header.service < Service::kRefuse) {
+  if (request.header.service < Service::kRefuse && entry.fused_steps == nullptr) {
     entry.usage.unexported_tick_count = tick_count;
   }
   return entry;
@@ -283,16 +296,25 @@ bool MemoizingMachine::begin_query(uint64_t query_hash, uint64_t& result) {
   return is_taping() && follower_->begin_query(query_hash, result);
 }
 
+void MemoizingMachine::mark_query_input(AddressRange range) const {
+  if (is_in_segment_ && fusion_plan_ != nullptr) mark_range(range, kTouched | kInput);
+}
+
 void MemoizingMachine::note_query_input(AddressRange range) {
+  mark_query_input(range);
   if (is_taping()) follower_->add_query_input({TapeEvent::kInputRange, range.begin, range.end});
 }
 
 void MemoizingMachine::note_hashed_input(AddressRange range) {
+  mark_query_input(range);
   if (is_taping()) follower_->add_query_input({TapeEvent::kHashedRange, range.begin, range.end});
 }
 
 void MemoizingMachine::note_return_addresses(std::span<const uint64_t> stack_pointers) {
-  if (!is_taping()) return;
+  if (!is_taping()) {
+    for (const uint64_t end : stack_pointers) mark_query_input({end - sizeof end, end});
+    return;
+  }
   follower_->add_query_input(
       {TapeEvent::kReturnAddresses, stack_pointers.size(), to_address(stack_pointers.data())});
 }

@@ -5,6 +5,7 @@
 #include "runtime/host/machine/memo/cache_limits.h"
 #include "runtime/host/machine/memo/dead_registers.h"
 #include "runtime/host/machine/memo/division_policy.h"
+#include "runtime/host/machine/memo/fusion_runner.h"
 #include "runtime/host/machine/memo/segment_cache.h"
 #include "runtime/host/machine/memo/segment_recorder.h"
 #include "runtime/host/machine/memo/shared_segment_cache.h"
@@ -36,6 +37,9 @@ class MemoizingMachine final : public Machine {
   void take_snapshot(Detector& detector, UndoLog& undo_log);
 
   const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) override;
+  // Unless `plan` is null, run_segment runs its steps, and needs FusionRunner::hash_plan as
+  // `reply`.
+  void set_fusion_plan(const FusionPlan* plan) { fusion_plan_ = plan; }
   bool read_word(uint64_t address, uint32_t size, Word& value) override;
   bool write_word(const WordWrite& write) override;
   PageProtection get_protection(uint64_t page) const override {
@@ -98,6 +102,8 @@ class MemoizingMachine final : public Machine {
   // The tape has only the calls between segments.
   bool is_taping() const { return has_snapshot_ && !is_in_segment_; }
 
+  // While fused steps run, the inputs of a query are inputs of their segment.
+  void mark_query_input(AddressRange range) const;
   // A segment that is not divided has one part.
   const SegmentResult& run_part(const SegmentKey& key);
   // Returns a result that ends the schedule at `context`.
@@ -131,6 +137,8 @@ class MemoizingMachine final : public Machine {
   SharedSegmentCache shared_cache_{memory_, parts_};
   std::optional<WatchedAccessCache> watched_accesses_;
   std::optional<TapeFollower> follower_;
+  std::optional<FusionRunner> fusion_runner_;
+  const FusionPlan* fusion_plan_ = nullptr;
   Translator translator_;
   DeadRegisterFilter dead_registers_{translator_.get_guest_code()};
   AccessCollector segment_collector_;

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "runtime/host/machine/memo/versioned_memory.h"
-#include "runtime/host/model/machine.h"
+#include "runtime/host/model/fused_steps.h"
 #include "runtime/host/shadow/segment_accesses.h"
 
 namespace heddle::runtime {
@@ -150,6 +150,7 @@ struct SegmentEntry {
   MemoryImage outputs;
   std::vector<PageAccess> individual_accesses;
   std::vector<uint64_t> masks;  // Of `individual_accesses`.
+  std::unique_ptr<FusedSteps> fused_steps;
   struct Links {
     uint64_t path_hash = 0;
     // The entry that followed this one last, and whether it did so the time before too.

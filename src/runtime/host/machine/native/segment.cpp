@@ -8,6 +8,7 @@
 #include "runtime/host/machine/native/shadow_faults.h"
 #include "runtime/host/machine/native/watchdog.h"
 #include "runtime/host/machine/native/watched_accesses.h"
+#include "runtime/host/model/fused_steps.h"
 #include "runtime/host/shadow/strided_marks.h"
 
 namespace heddle::runtime {
@@ -38,10 +39,16 @@ uint64_t hash_accesses(std::span<const PageAccess> accesses) {
   return hash;
 }
 
-}  // namespace
+bool has_few_lines(std::span<const PageAccess> accesses) {
+  uint64_t line_count = 0;
+  for (const PageAccess& access : accesses) {
+    line_count += access.page_count * std::popcount(access.bytes.lines);
+    if (line_count > kMaxFusedLineCount) return false;
+  }
+  return true;
+}
 
-SegmentResult execute_segment(ThreadId thread, const Context& context, Word reply, uint64_t code,
-                              AccessCollector& collector, bool is_divided) {
+void prepare_control_block(ThreadId thread, const Context& context, Word reply) {
   ControlBlock& block = get_control_block();
   block.context = context;
   block.access_budget = get_access_limit();
@@ -50,10 +57,13 @@ SegmentResult execute_segment(ThreadId thread, const Context& context, Word repl
                  .register_area = get_scope_table(thread).begin - kRegisterAreaSize,
                  .is_divisible = is_later_part,
                  .continues_computation = is_later_part && reply >= kContinuedComputationFlag};
-  if (is_divided) defer_access_budget(kPartAccessCount);
   block.thread_pointer = get_descriptor_address(thread, context.tls_source_thread);
-  asm volatile("wrfsbase %0" : : "r"(block.thread_pointer));
   block.heap_activity = {};
+}
+
+void run_guest_code(ThreadId thread, Word reply, uint64_t code) {
+  ControlBlock& block = get_control_block();
+  asm volatile("wrfsbase %0" : : "r"(block.thread_pointer));
   clear_reported_accesses();
   reset_watchdog();
   heddle_enter_guest(code, reply);
@@ -70,12 +80,35 @@ SegmentResult execute_segment(ThreadId thread, const Context& context, Word repl
   note_segment_end();
   // libc's functions need a thread descriptor, and a rollback may erase any but main's.
   if (thread != 0) asm volatile("wrfsbase %0" : : "r"(guest_configuration.main_thread));
+}
+
+}  // namespace
+
+SegmentResult execute_segment(ThreadId thread, const Context& context, Word reply, uint64_t code,
+                              AccessCollector& collector, bool is_divided) {
+  prepare_control_block(thread, context, reply);
+  if (is_divided) defer_access_budget(kPartAccessCount);
+  run_guest_code(thread, reply, code);
+  return collect_segment(thread, collector);
+}
+
+void run_short_segment(ThreadId thread, const Context& context, Word reply, uint64_t code,
+                       uint32_t max_access_count) {
+  prepare_control_block(thread, context, reply);
+  get_control_block().parts.is_divisible = true;
+  defer_access_budget(max_access_count);
+  run_guest_code(thread, reply, code);
+}
+
+SegmentResult collect_segment(ThreadId thread, AccessCollector& collector) {
+  const ControlBlock& block = get_control_block();
   collector.collect_marks(get_stack_range(thread));
   return {.context = block.context,
           .request = block.request,
           .accesses = collector.get_accesses(),
           .has_shared_write = collector.has_shared_write(),
           .is_divisible = is_segment_divisible(),
+          .has_few_accesses = has_few_lines(collector.get_accesses()),
           .heap_activity = block.heap_activity,
           .access_count = count_segment_accesses(),
           .access_hash = hash_accesses(collector.get_accesses())};

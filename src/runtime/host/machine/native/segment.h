@@ -11,6 +11,12 @@ namespace heddle::runtime {
 SegmentResult execute_segment(ThreadId thread, const Context& context, Word reply, uint64_t code,
                               AccessCollector& collector, bool is_divided = false);
 
+// Runs translated code, which may stop with Service::kEndPart after `max_access_count` accesses.
+// The ControlBlock has the result. The marks of such segments add up until collect_segment.
+void run_short_segment(ThreadId thread, const Context& context, Word reply, uint64_t code,
+                       uint32_t max_access_count);
+SegmentResult collect_segment(ThreadId thread, AccessCollector& collector);
+
 // Returns the number of instrumented accesses of the last segment.
 uint64_t count_segment_accesses();
 

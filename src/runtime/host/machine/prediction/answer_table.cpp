@@ -1,6 +1,7 @@
 #include "runtime/host/machine/prediction/answer_table.h"
 
 #include "runtime/host/detect/stack_lifetime.h"
+#include "runtime/host/model/fused_steps.h"
 
 namespace heddle::runtime {
 namespace {
@@ -15,15 +16,18 @@ void add_struct(SequenceHash& hash, const Type& value) {
 
 ContentHash hash_result(const SegmentResult& result) {
   // The binding fails to compile if a new member is missing here.
-  const auto& [context, request, accesses, has_shared_write, is_divisible, memoized_accesses,
-               watched_accesses, heap_activity, access_count, access_hash] = result;
+  const auto& [context, request, accesses, has_shared_write, is_divisible, has_few_accesses,
+               memoized_accesses, watched_accesses, heap_activity, access_count, access_hash,
+               fused_steps] = result;
   SequenceHash hash;
   add_struct(hash, context);
   add_struct(hash, request);
   add_struct(hash, heap_activity);
   hash.add_word(access_count);
   hash.add_word(access_hash);
-  hash.add_word(accesses.size() * 4 + (is_divisible ? 2 : 0) + (has_shared_write ? 1 : 0));
+  hash.add_word(accesses.size() * 8 + (has_few_accesses ? 4 : 0) + (is_divisible ? 2 : 0) +
+                (has_shared_write ? 1 : 0));
+  if (fused_steps != nullptr) hash.add_hash(hash_content(fused_steps, sizeof *fused_steps));
   for (const PageAccess& access : accesses) hash.add_hash(hash_access(access));
   for (const auto& [kind, stack_index, range] : watched_accesses) {
     hash.add_word(uint64_t{stack_index} << 8 | static_cast<uint8_t>(kind));
@@ -71,6 +75,9 @@ const SegmentSummary& AnswerTable::summarize_segment(ThreadId thread, const Segm
     copy.result.memoized_accesses = &stack_accesses;
   }
   copy.result.watched_accesses = arena_.store_array(result.watched_accesses);
+  if (result.fused_steps != nullptr) {
+    copy.result.fused_steps = &arena_.store_object(*result.fused_steps);
+  }
   return *(stored = &copy);
 }
 

@@ -133,6 +133,16 @@ const SegmentResult& PredictingMachine::run_segment(ThreadId thread, const Conte
   return is_predicted_ ? predict_segment(state) : execute_segment(state, context, reply);
 }
 
+// For a certificate, fused steps are one step with one segment.
+const SegmentResult& PredictingMachine::run_fused_steps(ThreadId thread, const Context& context,
+                                                        const FusionPlan& plan) {
+  begin_step(thread);
+  real_machine_.set_fusion_plan(&plan);
+  const SegmentResult& result = run_segment(thread, context, FusionRunner::hash_plan(plan));
+  real_machine_.set_fusion_plan(nullptr);
+  return result;
+}
+
 inline const SegmentResult& PredictingMachine::run_real_segment(ThreadId thread,
                                                                 const Context& context,
                                                                 Word reply) {

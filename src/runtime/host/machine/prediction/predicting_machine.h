@@ -44,6 +44,8 @@ class PredictingMachine final : public Machine {
   void begin_step(ThreadId thread) override;
   void note_skipped_stores(uint32_t store_count) override;
   const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) override;
+  const SegmentResult& run_fused_steps(ThreadId thread, const Context& context,
+                                       const FusionPlan& plan) override;
   bool read_word(uint64_t address, uint32_t size, Word& value) override;
   bool probe_word(uint64_t address, uint32_t size, Word& value) override;
   bool write_word(const WordWrite& write) override;

@@ -2,7 +2,21 @@
 
 #include <cstdint>
 
+#include "runtime/host/support/word_hash.h"
+#include "runtime_api/messages.h"
+
 namespace heddle::runtime {
+
+// Hashes all fields except `enabled`.
+inline uint64_t hash_step(const runtime_api::Step& step) {
+  static_assert(std::has_unique_object_representations_v<runtime_api::Step> &&
+                offsetof(runtime_api::Step, enabled) == 0);
+  struct Parts {
+    ThreadSet enabled;
+    std::array<uint64_t, 4> other_words;
+  };
+  return hash_words(std::bit_cast<Parts>(step).other_words);
+}
 
 // The hash of a sequence of steps: the polynomial whose coefficients are the steps' hashes,
 // evaluated at kBase modulo the prime 2^61 - 1. The fingerprint of a concatenation therefore
