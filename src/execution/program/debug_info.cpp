@@ -99,18 +99,6 @@ std::optional<Dwarf_Die> find_entry_at(Dwarf* dwarf, const std::vector<CodeRange
   return std::nullopt;
 }
 
-// Returns the inlined calls in `function` that contain `address`, innermost first.
-std::vector<Dwarf_Die> list_inlined_calls(Dwarf_Die function, uint64_t address) {
-  std::vector<Dwarf_Die> calls;
-  std::optional<Dwarf_Die> scope = function;
-  for (int depth = 0; scope && depth < kMaxEntryDepth; ++depth) {
-    if (dwarf_tag(&*scope) == DW_TAG_inlined_subroutine) calls.insert(calls.begin(), *scope);
-    scope = find_child_entry(*scope,
-                             [&](Dwarf_Die& child) { return dwarf_haspc(&child, address) > 0; });
-  }
-  return calls;
-}
-
 void set_function(Frame& frame, Dwarf_Die entry) {
   dwarf_decl_line(&entry, &frame.function_line);
   const std::string_view linkage_name = get_string_attribute(entry, DW_AT_linkage_name);
@@ -176,6 +164,19 @@ std::string DebugInfo::find_qualified_name(uint64_t entry_offset) {
   return name;
 }
 
+// libdw finds a child only by decoding all its earlier siblings, and a function can have thousands.
+const std::vector<CodeRange>& DebugInfo::get_child_ranges(uint64_t scope_offset) {
+  const auto [entry, is_new] = child_ranges_by_scope_.try_emplace(scope_offset);
+  std::vector<CodeRange>& ranges = entry->second;
+  if (Dwarf_Die scope; is_new && dwarf_offdie(dwarf_.get(), scope_offset, &scope) != nullptr) {
+    find_child_entry(scope, [&](Dwarf_Die& child) {
+      append_code_ranges(child, ranges);
+      return false;
+    });
+  }
+  return ranges;
+}
+
 std::vector<Frame> DebugInfo::find_frames(uint64_t address) {
   std::vector<Frame> frames(1);
   if (auto unit = find_entry_at(dwarf_.get(), unit_ranges_, address)) {
@@ -189,7 +190,14 @@ std::vector<Frame> DebugInfo::find_frames(uint64_t address) {
     };
     const UnitIndex& index = get_unit_index(dwarf_dieoffset(&*unit));
     if (const auto function = find_entry_at(dwarf_.get(), index.function_ranges, address)) {
-      for (const Dwarf_Die& call : list_inlined_calls(*function, address)) {
+      std::vector<Dwarf_Die> inlined_calls;  // Innermost first.
+      std::optional<Dwarf_Die> scope = function;
+      for (int depth = 0; scope && depth < kMaxEntryDepth; ++depth) {
+        if (dwarf_tag(&*scope) == DW_TAG_inlined_subroutine)
+          inlined_calls.insert(inlined_calls.begin(), *scope);
+        scope = find_entry_at(dwarf_.get(), get_child_ranges(dwarf_dieoffset(&*scope)), address);
+      }
+      for (const Dwarf_Die& call : inlined_calls) {
         describe_function(call);
         frames.push_back(get_call_site(*unit, call));
       }

@@ -66,12 +66,14 @@ class DebugInfo {
   };
 
   const UnitIndex& get_unit_index(uint64_t unit_offset);
+  const std::vector<CodeRange>& get_child_ranges(uint64_t scope_offset);
   std::string find_qualified_name(uint64_t entry_offset);
 
   const ElfFile& file_;
   std::unique_ptr<Dwarf, int (*)(Dwarf*)> dwarf_;
   std::vector<CodeRange> unit_ranges_;
   std::map<uint64_t, UnitIndex> indexes_by_unit_;
+  std::unordered_map<uint64_t, std::vector<CodeRange>> child_ranges_by_scope_;
 };
 
 }  // namespace heddle
