@@ -212,7 +212,7 @@ def measure_equal_deadline(workspace: Workspace) -> bool:
 def measure_unequal_deadline(workspace: Workspace) -> bool:
     """With a third of the time of 300 unequal programs, 80% of those that could fit complete."""
     sizes = [
-        (2 + index % 3, round(1.052 ** (index * 37 % 100) / 6 ** (index % 3)) + 1)
+        (2 + index % 3, round(800 ** (index * 37 % 300 / 299) ** 2 / 4 ** (index % 3)) + 1)
         for index in range(300)
     ]
     workspace.write_counter_suite(sizes)
