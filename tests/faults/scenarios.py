@@ -47,6 +47,7 @@ def start_run_with_long_ranges(harness):
     With max_switches 1 there are none of those. Pass 1 has 132,000 schedules of 24,000 steps, and
     98% of them are in its partition of the late steps. Once pass 0 is complete and that
     partition has been granted, only a split among the worker's own slots shortens those ranges.
+    They then last over 15 s if a replay costs at least 0.12 ms per core of the machine.
     """
     client = harness.client
     suite_path = harness.write_suite("endless", [(12, 2000)], bound=5)
