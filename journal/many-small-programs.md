@@ -75,7 +75,8 @@ was cleared when full, now has 16,384.
 
 With all three, the stress script gave 3,241 against 26,239 schedules/s, a factor of 8.1 (one run on three cores of a VM whose CPUs waited for the host). Its limit is 10, so the margin is small.
 On an overloaded machine (load average 140 on 32 cores) it failed, with 108 against 12,000: the 20 s ended at 999 bugs, probably still within each slot's 500 replays.
-The rest was not profiled; each slot still resolves each bug's location once, and each chunk's summary lists all its bugs.
+A later profile had 14% in libdw, which decoded all 5,000 scopes of `main` for each new address. With their ranges cached, a quiet machine gave factors of 4.2 and 4.7,
+against 7.3 without. Each slot still resolves each bug's location once, and each chunk's summary lists all its bugs.
 
 ## Slow schedules
 

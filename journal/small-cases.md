@@ -39,6 +39,19 @@ A wrong guess: an experiment with `_exit` in the case suggested that the framewo
 the fork of 166 page-table pages and for the copies of the pages that 1,000 destructors write. Page faults and forks are 40% of what remains.
 Huge pages are the next thing to try, but the heap's pools and their marks are sparse.
 
+## Fewer page faults: measured, not kept
+
+A replayed schedule of a small program has 272 page faults in about 60 separate page tables. The sparse arrays behind `RegionTable` cause 57 of them.
+`experiments/small-cases/region_hash_index.patch`, against 3f3fcdc, replaces them with a hash table. In three alternating runs on 32 cores, 3,000 trivial
+cases took 83, 92 and 99 core-ms each with it, and 83, 89 and 104 without. A small memoized program ran 72,000 schedules per second with it and 87,000 without, in
+one pair. So it was dropped.
+
+With the shared manifest, 20,000 cases took 51.7 s on one machine and 54.9 s on a cluster of local processes (one run of `bench/many_cases.py trivial-cases` at ba09c63,
+under `perf`). The cores are busy throughout, and half of their time is in the kernel. A case costs two runs of the framework's start and four of its end.
+
+`gtest_suite_deadline.py` of the stress scripts rounds its deadline down to whole seconds. Its 100 cases now take under 1.43 s on a fast machine, so it passes
+`--deadline 0s`, which is refused. `bench/many_cases.py equal-deadline` is the same check with milliseconds.
+
 ## Verifying files
 
 Reading every file before each chunk cost 5 to 7 ms per case, and over 1 s per program with an input of 500 MB. Now a file is read if its inode has changed,

@@ -33,6 +33,7 @@ output of a covered example, and make two complete reports differ. A program tha
 |---|---|---|
 | 300 programs from 10 ms to 1,000 s, a third of the total, 8 slots | simulated, `BatchTest.ADeadlineGoesToTheCheapestOfUnequalPrograms` | 254 complete, 271 in the best order (94%); all cover one switch |
 | 300 real programs from 0.011 to 9.9 s (three orders of magnitude), a third of the total, 4 shared cores | one run of `bench/many_cases.py unequal-deadline` | 263 complete, 275 in the best order (96%); all cover one switch |
+| 300 real programs from 0.02 to 1,249 s, a third of the total, 32 cores | one run of the same, with wider sizes | 291 complete, 290 in the best order by the first run's costs; all cover one switch |
 | 100 equal programs, 10% and 70% of their time | simulated, `BatchTest.ADeadlineCompletesMostOfTheEqualProgramsThatFit` | at least 60% of those that fit |
 | A night of unequal programs on 60 and 600 workers | simulated, `PeakLoadTest` | 74.5 and 87.3 s, against 74.9 and 88.8 s at e407710 |
 
