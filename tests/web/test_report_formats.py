@@ -43,6 +43,15 @@ def test_json_has_the_documented_fields():
     assert program["statistics"].items() >= expected_statistics.items()
 
 
+def test_json_of_many_programs_is_one_evenly_indented_document():
+    text = format_report("json", "suite-600", '\n  "programs": null')
+    report = json.loads(text)
+    assert [program["name"][:11] for program in report["programs"]] == [
+        f"case_{index:06}" for index in range(600)
+    ]
+    assert text == json.dumps(report, indent=2) + "\n"
+
+
 def test_json_states_why_a_program_is_incomplete():
     report = json.loads(format_report("json", "incomplete", "x"))
     program = report["programs"][1]

@@ -106,10 +106,12 @@ void ClusterConnection::query_run(const std::string& run_id, int64_t max_wait_ms
                             on_report = std::move(on_report)](Result<v1::GetRunResponse> response) {
     auto record = capture_result<RunInfo>([&] { return decode_run(response.get_value().run()); });
     if (!record.is_ok()) return on_report(record.get_error());
-    const auto on_run = [on_report,
-                         response = std::move(response.get_value())](Result<RunInfo> run) {
+    // The callback is copied, and a live result can have 100,000 programs.
+    const auto shared_response =
+        std::make_shared<v1::GetRunResponse>(std::move(response.get_value()));
+    const auto on_run = [on_report, shared_response](Result<RunInfo> run) {
       on_report(capture_result<RunReport>(
-          [&] { return decode_run_response(std::move(run.get_value()), response); }));
+          [&] { return decode_run_response(std::move(run.get_value()), *shared_response); }));
     };
     program_lists.load_programs(std::move(record.get_value()), on_run);
   };

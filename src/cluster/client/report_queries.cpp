@@ -133,7 +133,7 @@ class ResultQuery : public std::enable_shared_from_this<ResultQuery> {
   }
 
   void query_run(int64_t max_wait_ms, bool include_live_result,
-                 void (ResultQuery::*on_exploring)(const RunReport&)) {
+                 void (ResultQuery::*on_exploring)(RunReport&)) {
     const auto on_run = [this, on_exploring](RunReport report) {
       const RunInfo& run = report.run;
       if (run.phase == RunPhase::kExploring) return (this->*on_exploring)(report);
@@ -154,25 +154,31 @@ class ResultQuery : public std::enable_shared_from_this<ResultQuery> {
     connection_.query_run(run_id_, max_wait_ms, include_live_result, bind_step<RunReport>(on_run));
   }
 
-  void read_chunks(const RunReport& report) {
-    report_ = report;
-    if (kind_ == QueryKind::kStatus && !report.omits_bugs) {
-      return query_run(0, false, &ResultQuery::use_live_result);
-    }
+  void confirm_live_status() {
+    connection_.query_run_record(run_id_, bind_step<RunInfo>([this](const RunInfo& run) {
+                                   const bool is_current =
+                                       run.phase == RunPhase::kExploring &&
+                                       run.generation == report_->run.generation;
+                                   is_current ? finish_query(std::move(*report_)) : read_result();
+                                 }));
+  }
+
+  void read_chunks(RunReport& report) {
+    report_ = std::move(report);
+    if (kind_ == QueryKind::kStatus && !report_->omits_bugs) return confirm_live_status();
     create_verifier().refresh_chunks(bind_step<bool>([this](bool is_current) {
       if (!is_current) return finish_query(make_catch_up_error());
       query_run(0, false, &ResultQuery::use_live_result);
     }));
   }
 
-  void use_live_result(const RunReport& current) {
+  void use_live_result(RunReport& current) {
     if (!report_ || report_->run.generation != current.run.generation) return read_result();
-    if (kind_ == QueryKind::kStatus && !report_->omits_bugs) return finish_query(*report_);
     if (kind_ == QueryKind::kListing) return stream_listing(**verifier_);
     const Callback<RunResult> on_result = bind_step<RunResult>([this](RunResult result) {
       report_->result = std::move(result);
       report_->omits_bugs = false;
-      finish_query(*report_);
+      finish_query(std::move(*report_));
     });
     kind_ == QueryKind::kStatus ? (*verifier_)->build_live_result(on_result)
                                 : (*verifier_)->build_exact_result(on_result);
@@ -180,7 +186,8 @@ class ResultQuery : public std::enable_shared_from_this<ResultQuery> {
 
   void use_stored_result(RunReport report) {
     report_ = std::move(report);
-    kind_ == QueryKind::kListing ? stream_listing(create_verifier()) : finish_query(*report_);
+    kind_ == QueryKind::kListing ? stream_listing(create_verifier())
+                                 : finish_query(std::move(*report_));
   }
 
   void stream_listing(RunVerifier& verifier) {
@@ -193,8 +200,9 @@ class ResultQuery : public std::enable_shared_from_this<ResultQuery> {
       }
     });
     if (!resolved.is_ok()) return finish_query(resolved.get_error());
-    verifier.stream_listing(
-        listing_, bind_step<std::monostate>([this](std::monostate) { finish_query(*report_); }));
+    verifier.stream_listing(listing_, bind_step<std::monostate>([this](std::monostate) {
+                              finish_query(std::move(*report_));
+                            }));
   }
 
   ClusterConnection& connection_;

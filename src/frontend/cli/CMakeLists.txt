@@ -7,8 +7,8 @@ add_executable(heddle
   program_selection.cpp run_commands.cpp)
 set_target_properties(heddle PROPERTIES UNITY_BUILD ON)
 target_compile_definitions(heddle PRIVATE HEDDLE_VERSION="${PROJECT_VERSION}")
-# Nothing here is performance-critical, and CLI11 is slow to optimize.
-target_compile_options(heddle PRIVATE -O0)
+# CLI11 is slow to optimize, but keep -O0 out of this target: the linker takes the first copy of each
+# template function, such as std::string::append, for the coordinators and workers too.
 target_link_libraries(heddle PRIVATE
   heddle_cluster heddle_executor heddle_explorer heddle_submission heddle_web CLI11::CLI11)
 target_link_options(heddle PRIVATE LINKER:--as-needed)

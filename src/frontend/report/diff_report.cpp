@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "cluster/run/bug_comparison.h"
 #include "frontend/report/description.h"
+#include "frontend/report/program_json.h"
 #include "search/schedule/outcome.h"
 
 namespace heddle {
@@ -95,8 +96,9 @@ std::string format_diff_text(const RunReport& old_report, const RunReport& new_r
 }
 
 std::string format_diff_json(const RunReport& old_report, const RunReport& new_report) {
-  Json programs = Json::array();
-  for (const ProgramDifference& difference : compare_runs(old_report, new_report)) {
+  const std::vector<ProgramDifference> differences = compare_runs(old_report, new_report);
+  const auto build_program = [&](size_t index) {
+    const ProgramDifference& difference = differences[index];
     Json program = {{"name", difference.name},
                     {"before", build_compared_program_json(difference.old_program)},
                     {"after", build_compared_program_json(difference.new_program)}};
@@ -104,13 +106,13 @@ std::string format_diff_json(const RunReport& old_report, const RunReport& new_r
       program[bug_class.name] =
           build_json_array(difference.*bug_class.bugs, build_compared_bug_json);
     }
-    programs.push_back(std::move(program));
-  }
-  return serialize_json({{"format_version", kReportFormatVersion},
-                         {"old_run_id", old_report.run.run_id},
-                         {"new_run_id", new_report.run.run_id},
-                         {"programs", programs}},
-                        2);
+    return program;
+  };
+  return serialize_with_programs({{"format_version", kReportFormatVersion},
+                                  {"old_run_id", old_report.run.run_id},
+                                  {"new_run_id", new_report.run.run_id},
+                                  {"programs", nullptr}},
+                                 differences.size(), build_program);
 }
 
 }  // namespace heddle

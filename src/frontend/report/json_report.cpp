@@ -8,6 +8,7 @@
 #include "frontend/report/caveats.h"
 #include "frontend/report/coverage_notes.h"
 #include "frontend/report/description.h"
+#include "frontend/report/program_json.h"
 #include "frontend/report/timing_json.h"
 #include "search/schedule/example_output.h"
 #include "search/schedule/fault_names.h"
@@ -157,7 +158,7 @@ Json build_run_statistics(const RunReport& report) {
 }
 
 // Everything that may differ between two complete runs is under run_id or a statistics key.
-Json build_run_json(const RunReport& report, Json programs) {
+Json build_run_json(const RunReport& report) {
   const RunInfo& run = report.run;
   Json sample_json;
   if (const auto& sample = run.options.sample) {
@@ -172,16 +173,25 @@ Json build_run_json(const RunReport& report, Json programs) {
           {"stop_reason", stop_reason.empty() ? Json() : Json(stop_reason)},
           {"sample", sample_json},
           {"baseline", report.baseline ? Json(run.options.baseline_run_id) : Json()},
-          {"programs", std::move(programs)},
+          {"programs", nullptr},
           {"statistics", build_run_statistics(report)}};
 }
 
-Json build_programs_json(const RunReport& report) {
-  Json programs = Json::array();
-  for (size_t index = 0; index < report.run.programs.size(); ++index) {
-    programs.push_back(build_program_json(report, index));
+Json build_annotated_program_json(const RunReport& report, size_t index,
+                                  const ReportOptions& options) {
+  Json program = build_program_json(report, index);
+  program["model"] = describe_model(report.run.programs[index].settings);
+  for (const std::string& note : list_fallback_notes(report.result.programs[index])) {
+    program["notes"].push_back(note);
   }
-  return programs;
+  for (const char* group_key : {"bugs", "sampled_bugs", "timing_assumptions"}) {
+    for (Json& group : program[group_key]) {
+      const Prefix prefix = parse_prefix(group["prefix"].get<std::string>());
+      group["prefix_argument"] = format_prefix_argument(prefix);
+      group["replay_command"] = format_replay_command(report, index, prefix, options);
+    }
+  }
+  return program;
 }
 
 }  // namespace
@@ -204,7 +214,7 @@ Json build_bug_json(bool has_baseline, const IdentifiedBug& identified) {
 }
 
 Json build_page_json(const RunReport& report, const ReportOptions& options) {
-  Json json = build_run_json(report, nullptr);
+  Json json = build_run_json(report);
   json["summary"] = summarize_run(report);
   json["notes"] = list_run_notes(report, options);
   json["start_unix_time_ms"] = report.run.start_unix_time_ms;
@@ -215,27 +225,14 @@ Json build_page_json(const RunReport& report, const ReportOptions& options) {
 }
 
 std::string format_json_report(const RunReport& report) {
-  return serialize_json(build_run_json(report, build_programs_json(report)), 2);
+  return serialize_with_programs(build_run_json(report), report.run.programs.size(),
+                                 [&](size_t index) { return build_program_json(report, index); });
 }
 
 std::string format_annotated_json_report(const RunReport& report, const ReportOptions& options) {
-  Json json = build_page_json(report, options);
-  json["programs"] = build_programs_json(report);
-  for (size_t index = 0; Json & program : json["programs"]) {
-    program["model"] = describe_model(report.run.programs[index].settings);
-    for (const std::string& note : list_fallback_notes(report.result.programs[index])) {
-      program["notes"].push_back(note);
-    }
-    for (const char* group_key : {"bugs", "sampled_bugs", "timing_assumptions"}) {
-      for (Json& group : program[group_key]) {
-        const Prefix prefix = parse_prefix(group["prefix"].get<std::string>());
-        group["prefix_argument"] = format_prefix_argument(prefix);
-        group["replay_command"] = format_replay_command(report, index, prefix, options);
-      }
-    }
-    ++index;
-  }
-  return serialize_json(json, -1);
+  return serialize_with_programs(
+      build_page_json(report, options), report.run.programs.size(),
+      [&](size_t index) { return build_annotated_program_json(report, index, options); });
 }
 
 }  // namespace heddle

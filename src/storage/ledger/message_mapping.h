@@ -53,6 +53,7 @@ void copy_from_proto(Native& native, const Proto& proto) {
     }
   } else if constexpr (requires { native.size(); }) {
     native.clear();
+    native.reserve(proto.size());
     for (const auto& element : proto) copy_from_proto(native.emplace_back(), element);
   } else {
     MessageMapping<Native>::copy_fields(native, proto);
@@ -137,7 +138,8 @@ void visit_fields(BugGroup& bug, auto& visit) {
 // Returns `header`, followed by `value` as a serialized Message.
 template <typename Message>
 std::string encode_message(std::string_view header, const auto& value) {
-  Message message;
+  google::protobuf::Arena arena;
+  Message& message = *google::protobuf::Arena::CreateMessage<Message>(&arena);
   copy_to_proto(value, message);
   std::string bytes(header);
   message.AppendToString(&bytes);
@@ -147,7 +149,8 @@ std::string encode_message(std::string_view header, const auto& value) {
 // Overwrites every member of `value`. Throws kCorruptData.
 template <typename Message>
 void decode_message(std::string_view bytes, auto& value) {
-  Message message;
+  google::protobuf::Arena arena;
+  Message& message = *google::protobuf::Arena::CreateMessage<Message>(&arena);
   require_valid(message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())),
                 "a stored message cannot be parsed");
   copy_from_proto(value, message);
