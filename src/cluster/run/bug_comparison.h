@@ -1,4 +1,4 @@
-// Compares the bugs of one program in two runs. docs/users/baselines.md states the rules.
+// Compares the bugs of one program in two runs, as docs/contributors/bug-comparison.md states.
 #pragma once
 
 #include <string>
