@@ -56,6 +56,24 @@ def test_workers_of_one_bundle_complete_a_run_and_can_be_drained(cluster, counte
         cluster.client.run_command("drain", "day-unknown", exit_codes=(2,))
 
 
+def test_resume_without_a_worker_repeats_its_work(cluster, counter_program):
+    with create_pool(cluster, "old") as pool:
+        worker_id = pool.start_worker()
+        run_id = start_run(cluster.client, *make_counter_run_arguments(counter_program, 0))
+        cluster.client.run_command("wait", run_id, exit_codes=(0,))
+        refusal = cluster.client.run_command(
+            "resume", run_id, "--without-worker", "x", exit_codes=(2,)
+        )
+        assert 'no result of a worker "x"' in refusal.stderr
+
+        arguments = ("resume", run_id, "--detach", "--without-worker", worker_id)
+        cluster.client.run_command(*arguments, exit_codes=(0,))
+        assert cluster.client.read_report("report", run_id).get_program()["schedule_count"] == 0
+        pool.start_worker()
+        report = cluster.client.run_command("wait", run_id, exit_codes=(0,)).stdout
+        assert f"The results of worker {worker_id} are set aside." in report
+
+
 def test_sigterm_to_all_processes_is_no_bug_of_the_program(cluster, counter_program):
     """Slurm and systemd signal the test processes too."""
     with create_pool(cluster, "spot") as pool:

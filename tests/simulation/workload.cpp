@@ -300,6 +300,11 @@ RunReport Workload::wait_for_seal(RunHistory& run) {
     const uint64_t acknowledgement_count = ledger_.get_acknowledgement_count();
     RunReport report = *call_client<RunReport>(&Client::wait_for_run, run, nullptr);
     run.check_report(report, true, acknowledgement_count);
+    for (const std::string& name : report.run.faulty_workers) {
+      check_promise("faulty workers",
+                    has_conflicts_ && name.starts_with(cluster_.worker_names.back()),
+                    "run {} names the sound worker {}", run.get_run_id(), name);
+    }
     if (!run.has_unreported_conflict(report)) {
       query_listings(run);
       return report;

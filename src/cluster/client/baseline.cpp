@@ -22,7 +22,7 @@ struct BaselineCopy {
 std::optional<size_t> find_reusable_program(const BaselineCopy& copy, const ProgramSpec& program) {
   const RunInfo& old_run = copy.baseline->run;
   // `--executor replay` asks for results that do not rest on memoization.
-  if (copy.run->options.sample ||
+  if (copy.run->options.sample || !old_run.faulty_workers.empty() ||
       (copy.run->options.use_replay_executor && !old_run.options.use_replay_executor)) {
     return std::nullopt;
   }

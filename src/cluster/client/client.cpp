@@ -3,7 +3,9 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "cluster/client/cluster_connection.h"
+#include "search/chunk/chunk_summary.h"
 
 namespace heddle {
 namespace {
@@ -23,6 +25,31 @@ void request_run_change(ClusterConnection& connection,
   subject.set_run_id(request.run_id());
   connection.request_change(subject, method, request, on_done,
                             make_outcome_handler("command", "status " + request.run_id(), on_done));
+}
+
+// Fails with kInvalidInput unless each of the workers has stored a chunk of `run`.
+void check_chunk_authors(ClusterConnection& connection, const RunInfo& run,
+                         const std::vector<std::string>& worker_names, const Callback<>& on_done) {
+  const auto unseen_names =
+      std::make_shared<std::set<std::string>>(worker_names.begin(), worker_names.end());
+  for (const std::string& name : run.faulty_workers) unseen_names->erase(name);
+  if (unseen_names->empty()) return on_done(std::monostate());
+  const auto verifier = connection.verifiers.emplace(connection.verifiers.end(), connection.ledger,
+                                                     run.run_id, list_tree_limits(run));
+  verifier->set_observer({.on_chunk = [unseen_names](const ChunkSummary& summary) {
+    unseen_names->erase(summary.header.statistics.timing.worker_name);
+  }});
+  verifier->refresh_chunks([=, &connection, run_id = run.run_id](Result<bool> is_current) {
+    connection.scope.post_task(0,
+                               [&connection, verifier] { connection.verifiers.erase(verifier); });
+    if (!is_current.is_ok()) return on_done(is_current.get_error());
+    if (unseen_names->empty()) return on_done(std::monostate());
+    if (!is_current.get_value()) return on_done(make_catch_up_error());
+    on_done(Error(ErrorCode::kInvalidInput,
+                  "run " + run_id + " has no result of a worker " +
+                      quote_text(*unseen_names->begin()) +
+                      "; take the name from its report or from `heddle cluster status`"));
+  });
 }
 
 // Appends the runs whose IDs follow those of `runs`.
@@ -77,7 +104,16 @@ void Client::resume_run(const std::string& run_id, ResumeOptions options, Callba
   if (options.max_switches) request.set_max_switches(*options.max_switches);
   if (options.deadline_ms) request.set_deadline_ms(*options.deadline_ms);
   if (options.max_slots) request.set_max_slots(*options.max_slots);
-  request_run_change(*connection_, kResumeRunMethod, request, on_done);
+  request.mutable_excluded_workers()->Assign(options.excluded_workers.begin(),
+                                             options.excluded_workers.end());
+  const auto send_request = [=, this](std::monostate) {
+    request_run_change(*connection_, kResumeRunMethod, request, on_done);
+  };
+  if (options.excluded_workers.empty()) return send_request({});
+  get_run(run_id, chain_callback<RunInfo>(on_done, [=, this](const RunInfo& run) {
+            check_chunk_authors(*connection_, run, options.excluded_workers,
+                                chain_callback(on_done, send_request));
+          }));
 }
 
 // The query tells an unknown run from one that a simultaneous command deletes, which is no error.

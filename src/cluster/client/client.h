@@ -45,6 +45,8 @@ struct ResumeOptions {
   std::optional<int64_t> deadline_ms;
   std::optional<uint32_t> max_slots;
   std::optional<uint32_t> max_switches;  // For the programs that have this limit.
+  // Their chunks are set aside for good, and other workers repeat those ranges.
+  std::vector<std::string> excluded_workers;
 };
 
 // Throws kInvalidInput if `run` has no such program, or if this release cannot execute it.

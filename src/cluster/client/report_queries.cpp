@@ -129,6 +129,7 @@ class ResultQuery : public std::enable_shared_from_this<ResultQuery> {
     release_verifier();
     verifier_ = connection_.verifiers.emplace(connection_.verifiers.end(), connection_.ledger,
                                               run_id_, list_tree_limits(report_->run));
+    (*verifier_)->exclude_workers(report_->run.excluded_workers);
     return **verifier_;
   }
 

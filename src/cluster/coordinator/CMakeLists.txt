@@ -5,6 +5,7 @@ heddle_add_component(coordinator
           retry_policy.cpp run_planner.cpp run_service.cpp run_survey.cpp scheduler.cpp
           slot_assigner.cpp stall_monitor.cpp subtree_selector.cpp upload_collector.cpp
           work_estimator.cpp worker_availability.cpp worker_registry.cpp
+          investigation.cpp result_checker.cpp
   LIBRARIES heddle_explorer heddle_ledger heddle_proto heddle_run heddle_verifier)
 # The files share large headers, so one translation unit compiles several times faster.
 set_target_properties(heddle_coordinator PROPERTIES UNITY_BUILD ON)

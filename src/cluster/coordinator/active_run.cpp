@@ -70,6 +70,7 @@ void ActiveRun::update_info(const RunInfo& info) {
   info_.phase = info.phase;
   info_.stop_reason = info.stop_reason;
   info_.seal = info.seal;
+  info_.faulty_workers = info.faulty_workers;
   if (info.phase == RunPhase::kStopping && !stop_time_ms_) stop_time_ms_ = scope_.get_time_ms();
   if (stop_time_ms_) context_.ledger.set_reserve_access(info_.run_id, true);
 }
@@ -133,6 +134,7 @@ void ActiveRun::record_event(const std::string& worker_name, const v1::WorkerEve
     }
   }
   batch_planner_.record_outcome(worker_name, event.acknowledged_batch(), now_ms);
+  if (event.has_check()) checker_.record_report(event.check());
 }
 
 void ActiveRun::refresh_periodically() {
@@ -153,6 +155,8 @@ void ActiveRun::load_and_refresh(const Callback<bool>& on_done) {
   if (verifier_) return verifier_->refresh_chunks(on_done);
   loader_->load_programs(info_, chain_callback<RunInfo>(on_done, [this, on_done](RunInfo run) {
                            verifier_.emplace(context_.ledger, run.run_id, list_tree_limits(run));
+                           verifier_->exclude_workers(run.excluded_workers);
+                           verifier_->set_observer(checker_.make_observer());
                            specs_ = std::move(run.programs);
                            stored_counts_.resize(specs_.size());
                            programs_.reserve(specs_.size());
@@ -233,6 +237,8 @@ void ActiveRun::build_live_result(Callback<RunResult> on_result) {
 
 void ActiveRun::advance_lifecycle(bool has_live_lease) {
   if (is_transitioning_ || !verifier_) return;
+  if (const std::string* name = checker_.find_unrecorded_worker())
+    return record_faulty_worker(*name);
   if (stop_time_ms_) {
     if (info_.seal.result_id.empty()) return publish_stopping_status();
     if (!has_live_lease ||
@@ -241,7 +247,7 @@ void ActiveRun::advance_lifecycle(bool has_live_lease) {
     return;
   }
   if (info_.semantics_version != kSemanticsVersion) return stop_run(StopReason::kCancelled);
-  if (queue_.is_finished()) return seal_run();
+  if (queue_.is_finished() && !awaits_investigation()) return seal_run();
   if (get_time_left_ms() == 0) return stop_run(StopReason::kDeadline);
   if (!info_.options.fail_fast) return;
   const int64_t now_ms = scope_.get_time_ms();
@@ -250,6 +256,26 @@ void ActiveRun::advance_lifecycle(bool has_live_lease) {
       now_ms - sampled_bug_time_ms_.value_or(now_ms) >= kTuning.lifecycle.sampled_bug_delay_ms) {
     stop_run(StopReason::kFailFast);
   }
+}
+
+bool ActiveRun::awaits_investigation() {
+  if (!finish_time_ms_) finish_time_ms_ = scope_.get_time_ms();
+  return checker_.is_investigating() && get_time_left_ms() != 0 &&
+         scope_.get_time_ms() - *finish_time_ms_ < kTuning.checks.max_seal_delay_ms;
+}
+
+void ActiveRun::record_faulty_worker(const std::string& worker_name) {
+  is_transitioning_ = true;
+  const auto name_worker = [this, worker_name](const Result<>& drained) {
+    if (!drained.is_ok()) return finish_transition(drained);
+    change_run([worker_name](RunInfo& run) {
+      if (std::ranges::count(run.faulty_workers, worker_name) == 0) {
+        run.faulty_workers.push_back(worker_name);
+      }
+    });
+  };
+  context_.catalog.drain_faulty_worker(worker_name, info_.run_id,
+                                       scope_.bind_callback(name_worker));
 }
 
 void ActiveRun::stop_run(StopReason reason) {

@@ -3,6 +3,7 @@
 
 #include "cluster/coordinator/batch_planner.h"
 #include "cluster/coordinator/catalog.h"
+#include "cluster/coordinator/result_checker.h"
 #include "cluster/run/program_list.h"
 
 namespace heddle {
@@ -35,6 +36,7 @@ class ActiveRun {
   const std::vector<ProgramState>& get_programs() const { return programs_; }
   ProgramQueue& get_queue() { return queue_; }
   BatchPlanner& get_batch_planner() { return batch_planner_; }
+  ResultChecker& get_checker() { return checker_; }
   // As of the last refresh.
   uint64_t get_stored_count() const { return stored_count_; }
   bool has_finished_all_programs() const { return queue_.is_finished(); }
@@ -95,6 +97,8 @@ class ActiveRun {
   void start_refresh();
   void finish_refresh();
   void record_throughput();
+  void record_faulty_worker(const std::string& worker_name);
+  bool awaits_investigation();
   void stop_run(StopReason reason);
   void publish_stopping_status();
   void seal_run();
@@ -110,6 +114,7 @@ class ActiveRun {
   std::vector<ProgramState> programs_;
   ProgramQueue queue_{programs_};
   BatchPlanner batch_planner_{info_, programs_, queue_};
+  ResultChecker checker_{info_, programs_};
   // The programs with claimed ranges, and those whose claims the running refresh is to confirm.
   std::set<uint32_t> claiming_indexes_;
   std::set<uint32_t> confirming_indexes_;
@@ -119,6 +124,7 @@ class ActiveRun {
   std::optional<int64_t> recovery_end_time_ms_;
   std::optional<int64_t> deadline_time_ms_;
   std::optional<int64_t> stop_time_ms_;
+  std::optional<int64_t> finish_time_ms_;       // When the leader first saw all programs finished.
   std::optional<int64_t> sampled_bug_time_ms_;  // When the leader first saw one.
   std::optional<int64_t> refresh_failure_time_ms_;
   FailureHistory refresh_failures_;

@@ -9,6 +9,7 @@ namespace heddle {
 namespace {
 
 constexpr int64_t kCatalogRetryDelayMs = 100;
+const std::string kFaultyWorkerMark = "1 faulty in ";
 
 }  // namespace
 
@@ -44,7 +45,9 @@ void Catalog::apply_value(const std::string& key, const std::string& value) {
   const std::string name = key.substr(key.find('/') + 1);
   if (key.starts_with(kDrainKeyPrefix)) {
     drained_workers_.erase(name);
-    if (!content.empty()) drained_workers_.insert(name);
+    if (content.empty()) return;
+    drained_workers_[name] =
+        content.starts_with(kFaultyWorkerMark) ? content.substr(kFaultyWorkerMark.size()) : "";
   } else if (key.starts_with(kRunKeyPrefix) && content.empty()) {
     runs_.erase(name);
     revoked_run_ids_.insert(name);
@@ -139,6 +142,15 @@ void Catalog::revoke_run_id(const std::string& run_id, const Callback<>& on_done
   const std::string key = kRunKeyPrefix + run_id;
   update_entry(
       key, [this, key](v1::CatalogEntry&) { return !keys_.contains(key); }, on_done);
+}
+
+void Catalog::drain_faulty_worker(const std::string& worker_name, const std::string& run_id,
+                                  const Callback<>& on_done) {
+  const auto drain = [run_id](v1::CatalogEntry& entry) {
+    entry.set_content(kFaultyWorkerMark + run_id);
+    return true;
+  };
+  update_entry(kDrainKeyPrefix + worker_name, drain, on_done);
 }
 
 void Catalog::decide_change(const std::string& key, const v1::ChangeId& change_id,

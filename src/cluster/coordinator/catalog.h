@@ -13,7 +13,7 @@
 namespace heddle {
 
 // The content of a run's entry is the encoded run, or is empty if its ID is revoked. That of a
-// worker's entry is empty unless it is drained.
+// worker's entry is empty unless it is drained, and names the run if that has found it faulty.
 inline const std::string kRunKeyPrefix = "runs/";
 inline const std::string kDrainKeyPrefix = "drained/";
 // Marks the results of a run that an earlier release lost together with its metadata store.
@@ -45,7 +45,8 @@ class Catalog {
   bool is_lost_run(const std::string& run_id) const {
     return keys_.contains(kLostRunKeyPrefix + run_id) && !is_revoked(run_id);
   }
-  const std::set<std::string>& get_drained_workers() const { return drained_workers_; }
+  // With the ID of the run that has found the worker faulty, if any.
+  const std::map<std::string, std::string>& get_drained_workers() const { return drained_workers_; }
 
   // The following are linearizable, and update the copy before their callbacks run. They fail with
   // kUnavailable without a caught-up majority of the storage nodes.
@@ -56,6 +57,8 @@ class Catalog {
   void update_run(const std::string& run_id, RunMutator mutate, const Callback<>& on_done);
   // Makes every later create_run of `run_id` fail, unless the run exists.
   void revoke_run_id(const std::string& run_id, const Callback<>& on_done);
+  void drain_faulty_worker(const std::string& worker_name, const std::string& run_id,
+                           const Callback<>& on_done);
   // As in CatalogClient. It changes no value.
   void rewrite_copied_values(const Callback<>& on_done) { client_.rewrite_copied_values(on_done); }
 
@@ -93,7 +96,7 @@ class Catalog {
   std::map<std::string, v1::CatalogEntry> entries_;
   std::map<std::string, RunInfo> runs_;
   std::set<std::string> revoked_run_ids_;
-  std::set<std::string> drained_workers_;
+  std::map<std::string, std::string> drained_workers_;
   std::set<std::string> keys_;
   std::vector<Callback<>> rebuild_callbacks_;
   int64_t refresh_time_ms_;

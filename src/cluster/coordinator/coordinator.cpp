@@ -106,12 +106,14 @@ class Coordinator::Service {
   void handle_worker_event(const std::string& worker_name, const v1::WorkerEvent& event) {
     for (const v1::ProgramReference* reference :
          {&event.acknowledged_lease().program(), &event.released_pieces().program(),
-          &event.estimate().program(), &event.acknowledged_batch().program()}) {
+          &event.estimate().program(), &event.acknowledged_batch().program(),
+          &event.check().program()}) {
       const auto run = runs_.find(reference->run_id());
       if (run == runs_.end()) continue;
       run->second->record_event(worker_name, event);
-      if (event.has_acknowledged_lease() || event.has_acknowledged_batch())
+      if (event.has_acknowledged_lease() || event.has_acknowledged_batch() || event.has_check()) {
         scheduler_.request_round();
+      }
     }
     if (event.has_uploaded_run_id()) housekeeper_.record_upload(event.uploaded_run_id());
   }
@@ -121,7 +123,13 @@ class Coordinator::Service {
     std::vector<WorkerStatus> workers;
     const int64_t now_ms = loop_.get_monotonic_time_ms();
     for (const auto& [name, worker] : workers_.get_workers()) {
-      if (!worker.is_forgotten(now_ms)) workers.push_back(worker.build_status(now_ms));
+      if (worker.is_forgotten(now_ms)) continue;
+      WorkerStatus& status = workers.emplace_back(worker.build_status(now_ms));
+      const auto drained = catalog_.get_drained_workers().find(name);
+      if (drained == catalog_.get_drained_workers().end() || drained->second.empty()) continue;
+      if (worker.is_live) status.health = WorkerHealth::kFaulty;
+      status.fault = "it computed wrong records in run " + drained->second +
+                     "; after its repair, `heddle drain --undo` returns it to service";
     }
     v1::GetNodesResponse response;
     response.set_coordinator(encode_fields(get_status()));

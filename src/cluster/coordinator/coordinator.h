@@ -30,6 +30,7 @@ struct CoordinatorOptions {
   int64_t lease_timeout_ms = 5'000;   // The ranges of a worker that is silent this long expire.
   // For tests: if set, it decides whether runs use batches, whatever their sizes.
   std::optional<bool> uses_batches;
+  bool runs_checks = true;  // Tests that count the executors of slots turn it off.
   // Optional. An Error that it throws is the answer to the clients that wait for an exploring run.
   EventLoop::Task check_storage;
 };

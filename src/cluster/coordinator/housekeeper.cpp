@@ -102,6 +102,7 @@ void Housekeeper::audit_run(const RunInfo& run, const Callback<>& on_done) {
     catalog_.update_run(run_id, reopen_run, on_done);
   };
   audit_verifier_ = std::make_unique<RunVerifier>(ledger_, run.run_id, list_tree_limits(run));
+  audit_verifier_->exclude_workers(run.excluded_workers);
   audit_verifier_->refresh_chunks(chain_callback<bool>(
       on_done, [=, this, sealed_count = run.seal.chunk_count](bool is_current) {
         if (!is_current) return on_done(make_catch_up_error());

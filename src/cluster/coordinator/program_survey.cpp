@@ -196,11 +196,16 @@ bool ProgramSurvey::awaits_retry() const {
   }) && leases.empty();
 }
 
-void survey_program(ProgramSurvey& survey, const RoundContext& context) {
+void survey_program(ProgramSurvey& survey, const std::vector<std::string>& excluded_workers,
+                    const RoundContext& context) {
   ProgramState& program = *survey.program;
   if (program.is_finished) return;
   survey.failing_workers =
       program.retries.list_failing_workers(context.retry_candidates, context.now_ms);
+  for (const std::string& name : excluded_workers) {
+    if (std::ranges::count(context.retry_candidates.names, name) > 0)
+      survey.failing_workers.insert(name);
+  }
   const std::vector<PassId>& passes = program.get_planned_passes();
   PassId highest_leased_pass = passes.front();
   for (const LeaseHandle& handle : survey.leases) {

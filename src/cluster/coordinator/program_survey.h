@@ -75,6 +75,7 @@ struct ProgramSurvey {
 };
 
 // Also abandons the blocked ranges that enough workers have tried, and updates the program's state.
-void survey_program(ProgramSurvey& survey, const RoundContext& context);
+void survey_program(ProgramSurvey& survey, const std::vector<std::string>& excluded_workers,
+                    const RoundContext& context);
 
 }  // namespace heddle

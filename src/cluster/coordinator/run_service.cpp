@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/address.h"
 #include "base/log.h"
 #include "base/text.h"
 #include "cluster/coordinator/progress.h"
@@ -78,6 +79,15 @@ void raise_limits(const v1::ChangeRunRequest& request, RunInfo& run) {
   for (ProgramSpec& program : run.programs) raise(program.name, program.limits);
   if (!run.program_list) return;
   for (LimitGroup& group : run.program_list->groups) raise(group.first_name, group.limits);
+}
+
+void exclude_worker(const std::string& name, RunInfo& run) {
+  // An empty name would match the chunks that were copied from a baseline.
+  if (!is_host_name(name)) {
+    throw Error(ErrorCode::kInvalidInput, quote_text(name) + " is not the name of a worker");
+  }
+  std::erase(run.faulty_workers, name);
+  if (std::ranges::count(run.excluded_workers, name) == 0) run.excluded_workers.push_back(name);
 }
 
 v1::ListRunsResponse make_run_page(const Catalog& catalog, const v1::ListRunsRequest& request) {
@@ -188,6 +198,7 @@ void RunService::resume_run(const v1::ChangeRunRequest& request,
     if (request.has_deadline_ms()) run.options.deadline_ms = request.deadline_ms();
     if (request.has_max_slots()) run.options.max_slots = request.max_slots();
     raise_limits(request, run);
+    for (const std::string& name : request.excluded_workers()) exclude_worker(name, run);
     validate_run(run);
     return true;
   };

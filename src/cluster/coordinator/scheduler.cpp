@@ -92,6 +92,9 @@ void Scheduler::run_round(bool is_periodic) {
     }
     record_service(survey, is_periodic);
     if (survey.is_surveyed) item_count += command_slots(survey, context, is_periodic);
+    if (is_leader() && survey.is_surveyed && options_.runs_checks) {
+      survey.run->get_checker().plan_checks(workers_, context, is_periodic);
+    }
     if (is_leader()) survey.run->advance_lifecycle(survey.has_live_lease);
   }
   if (is_leader()) SlotAssigner(workers_, context).assign_slots(surveys, is_periodic);
@@ -154,7 +157,7 @@ void Scheduler::survey_run(RunSurvey& survey, const RoundContext& context, bool 
     } else if (program.has_new_plan() && program_survey.accepts_slots && !program.is_finished) {
       program.update_deepening_limit(std::max<double>(1, std::ssize(program_survey.slots)));
     }
-    survey_program(program_survey, context);
+    survey_program(program_survey, run.get_info().excluded_workers, context);
     queue.record_survey(index, program_survey);
   }
 }

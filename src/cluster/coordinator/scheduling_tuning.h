@@ -133,6 +133,22 @@ struct SchedulingTuning {
     int64_t delay_per_failure_ms = 100;
   } retries;
 
+  struct Checks {
+    // Of the busy time in the run's other chunks. It is below 1%, since a cost is known only later.
+    double time_share = 0.009;
+    double first_cost_ms = 300;
+    size_t max_running_count = 16;
+    int64_t report_timeout_ms = kCheckTimeoutMs + 5'000;
+    size_t sampled_range_count = 256;  // For trials.
+    uint32_t min_sampled_record_count = 32;
+    size_t max_queued_conflict_count = 64;
+    uint32_t max_conflicts_per_program = 2;
+    // No investigation starts once the trials have taken this long, plus the share of the checks.
+    double trial_budget_ms = 60'000;
+    // A run that has no other work waits this long for its investigations.
+    int64_t max_seal_delay_ms = 60'000;
+  } checks;
+
   struct Lifecycle {
     int64_t refresh_interval_ms = 1'000;
     // The time in which the workers report the leases of an inherited run.

@@ -122,6 +122,8 @@ void SlotAssigner::add_run(const RunSurvey& run_survey) {
     BatchPlanner& batches = run.get_batch_planner();
     if (auto demand = batches.describe_demand(run_survey.batch_slots, context_)) {
       batch_rank = demand->rank;
+      const std::vector<std::string>& excluded_workers = run.get_info().excluded_workers;
+      demand->excluded_workers.insert(excluded_workers.begin(), excluded_workers.end());
       add_program(batches.get_assignment(), std::move(*demand));
     }
   }

@@ -124,6 +124,9 @@ struct RunInfo {
   std::vector<ThroughputSample> throughput;
   // If set, encode_run omits `programs`, and load_programs restores them.
   std::optional<ProgramListReference> program_list;
+  // The workers that trials have shown to compute wrong records, and whose chunks still count.
+  std::vector<std::string> faulty_workers;
+  std::vector<std::string> excluded_workers;  // Their chunks do not count, and they get no work.
 
   bool is_sealed() const { return phase >= RunPhase::kSealed; }
   RunStatus get_status() const {

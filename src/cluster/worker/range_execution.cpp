@@ -143,6 +143,7 @@ RangeExecution::RangeExecution(const v1::AssignCommand& assignment, const v1::Le
                                const WorkerOptions& options)
     : lease_(lease),
       scope_(make_chunk_scope(assignment, get_pass_id(lease))),
+      worker_name_(options.node_name),
       is_sampling_(assignment.has_sample_depth()),
       begin_key_(decode_key(lease.range().begin())),
       granted_end_key_(decode_key(lease.range().end())),
@@ -227,9 +228,11 @@ void RangeExecution::record_blocked_schedule(bool depends_on_worker) {
   if (depends_on_worker) lease_.set_has_worker_dependent_failure(true);
 }
 
-void RangeExecution::finish_chunk(const ChunkStatistics& statistics) {
+void RangeExecution::finish_chunk(ChunkStatistics statistics) {
   Prefix cursor = walk_->get_remaining_range().begin;
   if (cursor <= chunk_begin_key_) return;
+  statistics.timing.worker_name = worker_name_;
+  statistics.timing.is_check = lease_.is_check();
   finished_chunks_.push_back(builder_.finish_chunk(cursor, statistics));
   chunk_begin_key_ = std::move(cursor);
 }

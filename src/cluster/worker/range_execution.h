@@ -103,13 +103,14 @@ class RangeExecution {
   // Call it when the range has ended.
   void reset_discarded_examples(Executor& executor) const;
   // Ends the current chunk at the cursor, unless its range would be empty.
-  void finish_chunk(const ChunkStatistics& statistics = {});
+  void finish_chunk(ChunkStatistics statistics = {});
   v1::LeaseReport build_report_locked() const;
   int64_t estimate_duration_ms(double schedule_count) const;
 
   mutable std::mutex mutex_;
   v1::LeaseReport lease_;
   const ChunkScope scope_;
+  const std::string worker_name_;
   const bool is_sampling_;
   const Prefix begin_key_;
   const Prefix granted_end_key_;

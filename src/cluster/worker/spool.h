@@ -41,7 +41,7 @@ class Spool {
   struct Entry {
     std::string file_name;
     uint64_t size_bytes = 0;
-    uint64_t lease_id = 0;                     // 0 for a chunk from before the restart.
+    uint64_t lease_id = 0;                     // 0 for a check's, or from before the restart.
     std::shared_ptr<const std::string> bytes;  // Null once the file is written.
     bool is_removed = false;
     std::string run_id;       // Empty for a file of an earlier process.

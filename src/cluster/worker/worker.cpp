@@ -4,6 +4,7 @@
 
 #include "base/disk_watchdog.h"
 #include "base/log.h"
+#include "cluster/worker/check_runner.h"
 #include "cluster/worker/coordinator_link.h"
 #include "cluster/worker/execution_slot.h"
 
@@ -43,6 +44,8 @@ class Worker::Service final : public SlotObserver {
         spool_(ledger_, environment, options_,
                std::bind_front(&Service::handle_chunk_removal, this),
                std::bind_front(&Service::handle_chunk_refusal, this)),
+        checks_(loop, options_, environment, artifacts_,
+                std::bind_front(&Service::handle_check, this)),
         disk_watchdog_(
             loop, [environment] { environment->probe_disk(); }, kHungDiskTimeoutMs),
         scope_(loop) {
@@ -65,6 +68,7 @@ class Worker::Service final : public SlotObserver {
     log_info("stopping", {{"lease_count", leases_.size()}, {"batch_count", batches_.size()}});
     is_stopping_ = true;
     for (ExecutionSlot& slot : slots_) slot.assign_program({});
+    checks_.cancel_checks();
     request_heartbeats();
     depart_when_stored(get_time_ms() + kWorkerStopTimeoutMs - kLastHeartbeatTimeoutMs, on_stopped);
   }
@@ -221,6 +225,15 @@ class Worker::Service final : public SlotObserver {
     for (const v1::EstimateCommand& estimate : commands.estimates()) {
       slots_.at(estimate.slot_index()).request_estimate(estimate.time_budget_ms());
     }
+    for (const v1::CheckCommand& check : commands.checks()) checks_.add_check(check);
+  }
+
+  void handle_check(CheckResult result) {
+    for (std::string& chunk : result.chunks) spool_.add_chunk(/*lease_id=*/0, std::move(chunk));
+    v1::WorkerEvent event;
+    *event.mutable_check() = std::move(result.report);
+    add_event(event);
+    request_heartbeats();
   }
 
   void handle_preparation(const Result<>& prepared) override {
@@ -350,6 +363,7 @@ class Worker::Service final : public SlotObserver {
   LedgerClient ledger_;
   ArtifactCache artifacts_;
   Spool spool_;
+  CheckRunner checks_;
   DiskWatchdog disk_watchdog_;
   std::deque<ExecutionSlot> slots_;
   size_t enabled_slot_count_ = options_.slot_count;  // Heartbeats omit the other slots.

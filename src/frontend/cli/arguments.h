@@ -33,6 +33,7 @@ struct Arguments {
   std::optional<uint32_t> job_count;
   SampleSpec sample;
   uint64_t user_seed = 0;  // It determines sample.first_seed.
+  std::vector<std::string> excluded_workers;
   bool is_detached = false;
   bool is_quiet = false;
 

@@ -345,6 +345,10 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     add_integer_option(resume, "--max-switches", 0, kMaxSwitchLimit,
                        "The new limit of prefix entries",
                        arguments_.suite_options.program.max_switches);
+    add_list_option(resume, "--without-worker", "NAME",
+                    "Set a faulty worker's results aside and repeat its work; repeatable",
+                    arguments_.excluded_workers)
+        ->needs("--cluster");
     add_budget_options(resume);
     add_detach_options(resume);
     add_program_name_option(

@@ -111,7 +111,8 @@ ExitCode execute_resume(const Arguments& arguments) {
         ResumeOptions{.bound = arguments.suite_options.program.bound,
                       .deadline_ms = arguments.suite_options.deadline_ms,
                       .max_slots = arguments.job_count,
-                      .max_switches = arguments.suite_options.program.max_switches});
+                      .max_switches = arguments.suite_options.program.max_switches,
+                      .excluded_workers = arguments.excluded_workers});
     return arguments.run_id;
   });
 }

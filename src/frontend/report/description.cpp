@@ -46,7 +46,10 @@ std::string summarize_samples(const RunInfo& run, std::span<const ProgramResult>
 void append_unexplored_notes(const RunInfo& run, const ProgramResult& result,
                              std::vector<std::string>& notes) {
   if (result.divergence_count > 0) {
-    notes.push_back(fmt::format("The program is nondeterministic: {} diverged.",
+    notes.push_back(fmt::format("{}: {} diverged.",
+                                run.faulty_workers.empty()
+                                    ? "The program is nondeterministic"
+                                    : "A worker is faulty, or the program is nondeterministic",
                                 format_quantity(result.divergence_count, "prefix")));
   }
   const size_t described_count = std::min(result.divergences.size(), kMaxDescribedDivergences);
@@ -203,6 +206,15 @@ std::vector<std::string> list_status_notes(const RunReport& report) {
   if (const auto& sample = run.options.sample) {
     notes.push_back(fmt::format("Random samples (depth {}, seed {}) do not count as coverage.",
                                 sample->depth, convert_to_user_seed(sample->first_seed)));
+  }
+  for (const std::string& name : run.faulty_workers) {
+    notes.push_back(
+        fmt::format("Worker {0} computes wrong records and gets no more work. `heddle resume "
+                    "--without-worker {0}` repeats its part of the run.",
+                    name));
+  }
+  for (const std::string& name : run.excluded_workers) {
+    notes.push_back(fmt::format("The results of worker {} are set aside.", name));
   }
   const std::string_view stop_reason = get_stop_reason_name(run);
   if (!stop_reason.empty()) notes.push_back(fmt::format("Stop reason: {}.", stop_reason));

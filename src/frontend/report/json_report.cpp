@@ -62,6 +62,7 @@ Json build_program_statistics(const RunReport& report, size_t index) {
   Json json = {
       {"repeated_count", statistics.repeated_count},
       {"reused_count", statistics.reused_count},
+      {"checked_count", statistics.checked_count},
       {"sample_count", statistics.interleaved_sample_count},
       {"cpu_seconds", static_cast<double>(statistics.cpu_time_us) / 1e6},
       {"busy_seconds", static_cast<double>(statistics.busy_time_us) / 1e6},
@@ -143,6 +144,7 @@ Json build_run_statistics(const RunReport& report) {
   const RunInfo& run = report.run;
   Json json = {{"label", run.options.label},
                {"generation", run.generation},
+               {"excluded_workers", run.excluded_workers},
                {"submit_unix_time_ms", run.submit_unix_time_ms},
                {"wall_seconds", convert_to_seconds(get_wall_time_ms(run))},
                {"timing", build_timing_json(report)}};
@@ -171,6 +173,7 @@ Json build_run_json(const RunReport& report) {
           {"run_id", run.run_id},
           {"status", get_status_name(run.get_status())},
           {"stop_reason", stop_reason.empty() ? Json() : Json(stop_reason)},
+          {"faulty_workers", run.faulty_workers},
           {"sample", sample_json},
           {"baseline", report.baseline ? Json(run.options.baseline_run_id) : Json()},
           {"programs", nullptr},

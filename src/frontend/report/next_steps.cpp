@@ -87,6 +87,13 @@ std::vector<NextStep> list_next_steps(const RunReport& report, const RunSummary&
                                       const ReportOptions& options) {
   const RunInfo& run = report.run;
   std::vector<NextStep> steps;
+  if (!run.faulty_workers.empty()) {
+    std::string command = format_run_command("resume", run, options);
+    for (const std::string& name : run.faulty_workers) {
+      command += " --without-worker " + quote_shell_argument(name);
+    }
+    steps.push_back({"Repeat the work of the faulty workers:", command});
+  }
   append_bug_step(report, summary, steps);
   if (!summary.blocking_causes.empty()) {
     const std::vector<size_t>& indexes = summary.blocking_causes.front().program_indexes;

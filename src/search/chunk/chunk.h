@@ -43,9 +43,12 @@ struct ChunkTiming {
   uint32_t slot_index = 0;
   int64_t end_unix_time_ms = 0;
   ActivityTimes times;
+  bool is_check = false;  // It repeats another worker's schedules on purpose, and outside any slot.
 
   bool operator==(const ChunkTiming&) const = default;
-  void visit_fields(auto& visit) { visit(worker_name, slot_index, end_unix_time_ms, times); }
+  void visit_fields(auto& visit) {
+    visit(worker_name, slot_index, end_unix_time_ms, times, is_check);
+  }
 };
 
 // What producing one chunk cost. It is not part of any record.

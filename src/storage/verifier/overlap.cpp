@@ -17,9 +17,13 @@ OverlapResolution resolve_overlap(const Overlap& overlap, std::span<const std::s
     const KeyRange& range = overlap.compared_ranges[index];
     const RangeSummary expected = summarize_range(chunks[index + 1], range);
     const RangeSummary actual = summarize_range(new_chunk, range);
-    resolution.has_conflict |= actual.primary_digest != expected.primary_digest ||
-                               actual.ancestor_digest != expected.ancestor_digest ||
-                               actual.begin_path != expected.begin_path;
+    if (actual.primary_digest != expected.primary_digest ||
+        actual.ancestor_digest != expected.ancestor_digest ||
+        actual.begin_path != expected.begin_path) {
+      const ChunkHeader header = read_chunk_header(chunks[index + 1]);
+      resolution.conflicts.push_back(
+          {range, {header.statistics.timing.worker_name, overlap.worker_name}});
+    }
   }
   if (!overlap.has_blocked_records) return resolution;
   for (ChunkReader reader(new_chunk); reader.read_record();) {

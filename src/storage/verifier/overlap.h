@@ -2,6 +2,7 @@
 // that has blocked subtrees, counts only in parts of its range.
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -9,6 +10,12 @@
 #include "storage/ledger/ledger_client.h"
 
 namespace heddle {
+
+// Two chunks differ in a record of `range`, or in an ancestor of its first key.
+struct RecordConflict {
+  KeyRange range;
+  std::array<std::string, 2> worker_names;  // Empty for a chunk that names none.
+};
 
 struct Overlap {
   ChunkScope scope;
@@ -18,12 +25,13 @@ struct Overlap {
   std::vector<KeyRange> new_ranges;       // The new chunk is the first to cover these.
   std::vector<KeyRange> repeated_ranges;  // It is the second to cover these.
   bool has_blocked_records = false;
+  std::string worker_name;  // Of the new chunk.
 };
 
 struct OverlapResolution {
   std::vector<RangeSummary> new_summaries;  // One for each of Overlap::new_ranges.
   uint64_t repeated_count = 0;
-  bool has_conflict = false;
+  std::vector<RecordConflict> conflicts;
   std::vector<Record> blocked_records;  // Of the new chunk, if Overlap::has_blocked_records.
 };
 

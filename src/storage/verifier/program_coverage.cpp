@@ -72,6 +72,7 @@ std::optional<Overlap> ProgramCoverage::add_chunk(const ObjectId& id, const Chun
   statistics_.busy_time_us += cost.busy_time_us;
   statistics_.stored_bytes += summary.size_bytes;
   ++statistics_.chunk_count;
+  if (cost.timing.is_check) statistics_.checked_count += records.tally.schedule_count;
   for (const auto& [reason, count] : cost.fallback_counts) {
     add_fallback_count(statistics_.fallback_counts, reason, count);
   }
@@ -112,7 +113,7 @@ std::optional<Overlap> ProgramCoverage::add_chunk(const ObjectId& id, const Chun
   }
   pass.coverage.covered.insert(range);
   pass.coverage.blocked.erase(range);
-  count_piece(pass, range, records);
+  count_piece(scope, range, records, cost.timing.worker_name);
   if (is_coverage) {
     const bool has_predecessor = pass.pieces.add_whole_extent(range, extent_offset);
     correction_.add_chunk(extent_offset, candidate, range, has_predecessor);
@@ -134,11 +135,16 @@ Overlap ProgramCoverage::add_partial_chunk(const ObjectId& id, const ChunkSummar
     for (const KeyRange& gap : coverage.covered.get_gaps(subtree)) coverage.blocked.insert(gap);
   }
 
-  Overlap overlap{scope, {id}};
+  const ChunkTiming& origin = summary.header.statistics.timing;
+  Overlap overlap{.scope = scope, .chunk_ids = {id}, .worker_name = origin.worker_name};
   overlap.has_blocked_records = scope.kind == ChunkKind::kCoverage && !blocked.empty();
   for (const KeyRange& executed : blocked.get_gaps(range)) {
     for (const KeyRange& repeated : coverage.covered.get_ranges(executed)) {
-      plan_repetition(pass, repeated, overlap);
+      plan_comparison(pass, repeated, overlap);
+      if (origin.is_check) continue;
+      std::ranges::move(pass.repeated.get_gaps(repeated),
+                        std::back_inserter(overlap.repeated_ranges));
+      pass.repeated.insert(repeated);
     }
     for (KeyRange& piece : coverage.covered.get_gaps(executed)) {
       if (scope.kind == ChunkKind::kCoverage) {
@@ -154,10 +160,8 @@ Overlap ProgramCoverage::add_partial_chunk(const ObjectId& id, const ChunkSummar
   return overlap;
 }
 
-void ProgramCoverage::plan_repetition(PassState& pass, const KeyRange& range,
+void ProgramCoverage::plan_comparison(PassState& pass, const KeyRange& range,
                                       Overlap& overlap) const {
-  std::ranges::move(pass.repeated.get_gaps(range), std::back_inserter(overlap.repeated_ranges));
-  pass.repeated.insert(range);
   if (overlap.scope.kind == ChunkKind::kSample) return;
   for (PieceIndex::Piece& piece : pass.pieces.find_pieces(range, chunk_set_)) {
     overlap.chunk_ids.push_back(std::move(piece.chunk_id));
@@ -167,11 +171,14 @@ void ProgramCoverage::plan_repetition(PassState& pass, const KeyRange& range,
 
 void ProgramCoverage::apply_overlap(const Overlap& overlap, const OverlapResolution& resolution) {
   for (size_t index = 0; index < overlap.new_ranges.size(); ++index) {
-    count_piece(get_pass(overlap.scope), overlap.new_ranges[index],
-                resolution.new_summaries[index]);
+    count_piece(overlap.scope, overlap.new_ranges[index], resolution.new_summaries[index],
+                overlap.worker_name);
   }
   statistics_.repeated_count += resolution.repeated_count;
-  has_divergence_ |= resolution.has_conflict;
+  for (const RecordConflict& conflict : resolution.conflicts) {
+    has_divergence_ = true;
+    conflicts_.emplace_back(get_pass_id(overlap.scope), conflict);
+  }
   for (const Record& record : resolution.blocked_records) {
     blocked_prefixes_[record.prefix] = {record.preemption_count, record.blocked_cause.value()};
   }
@@ -194,8 +201,9 @@ std::vector<BlockedGroup> ProgramCoverage::collect_blocked_groups() {
   return groups;
 }
 
-void ProgramCoverage::count_piece(PassState& pass, const KeyRange& range,
-                                  const RangeSummary& summary) {
+void ProgramCoverage::count_piece(const ChunkScope& scope, const KeyRange& range,
+                                  const RangeSummary& summary, const std::string& worker_name) {
+  PassState& pass = get_pass(scope);
   RangeSummary& totals = pass.totals;
   totals.tally.merge_tally(summary.tally);
   totals.children += summary.children;
@@ -210,16 +218,26 @@ void ProgramCoverage::count_piece(PassState& pass, const KeyRange& range,
       diverged_samples_.push_back({prefix, divergence});
   }
   pass.coverage.schedule_count = totals.tally.schedule_count;
-  compare_boundary(pass, range.begin, summary.begin_path);
-  compare_boundary(pass, range.end, summary.end_path);
+  compare_boundary(scope, range.begin, {summary.begin_path, worker_name});
+  compare_boundary(scope, range.end, {summary.end_path, worker_name});
 }
 
-void ProgramCoverage::compare_boundary(PassState& pass, const Prefix& key,
-                                       const std::vector<uint64_t>& path) {
-  const auto [boundary, is_new] = pass.open_boundaries.try_emplace(key, path);
+void ProgramCoverage::compare_boundary(const ChunkScope& scope, const Prefix& key,
+                                       const Boundary& boundary) {
+  std::map<Prefix, Boundary>& boundaries = get_pass(scope).open_boundaries;
+  const auto [entry, is_new] = boundaries.try_emplace(key, boundary);
   if (is_new) return;
-  has_divergence_ |= boundary->second != path;
-  pass.open_boundaries.erase(boundary);
+  const Boundary& other = entry->second;
+  if (other.path != boundary.path) {
+    has_divergence_ = true;
+    const size_t depth = std::ranges::mismatch(other.path, boundary.path).in1 - other.path.begin();
+    Prefix ancestor = key;
+    ancestor.resize(std::min(depth, key.size()));
+    conflicts_.emplace_back(get_pass_id(scope),
+                            RecordConflict{{std::move(ancestor), get_end_key()},
+                                           {other.worker_name, boundary.worker_name}});
+  }
+  boundaries.erase(entry);
 }
 
 std::optional<uint64_t> ProgramCoverage::find_digest(PassId pass) const {

@@ -40,6 +40,11 @@ class ProgramCoverage {
   bool has_blocked_record() const { return has_blocked_record_; }
   bool has_divergence() const { return has_divergence_; }
 
+  // Returns the conflicts between two chunks that have been found since the last call.
+  std::vector<std::pair<PassId, RecordConflict>> take_conflicts() {
+    return std::exchange(conflicts_, {});
+  }
+
   // Whether a chunk has copies of records that no digest has compared with the others.
   bool has_uncompared_records() const;
 
@@ -54,12 +59,17 @@ class ProgramCoverage {
   ProgramResult make_result(ProgramResult counts, Tally tally) const;
 
  private:
+  struct Boundary {
+    std::vector<uint64_t> path;
+    std::string worker_name;
+  };
+
   struct PassState {
     PassCoverage coverage;
     RangeSet repeated;
     PieceIndex pieces;
     // The ancestors' hashes at each piece boundary whose other side is not yet covered.
-    std::map<Prefix, std::vector<uint64_t>> open_boundaries;
+    std::map<Prefix, Boundary> open_boundaries;
     RangeSummary totals;
 
     bool is_covered() const { return coverage.covered.contains(KeyRange{}); }
@@ -78,9 +88,10 @@ class ProgramCoverage {
   void update_length_progress();
   // Adds a chunk that overlaps covered keys or has blocked subtrees.
   Overlap add_partial_chunk(const ObjectId& id, const ChunkSummary& summary, size_t extent_offset);
-  void count_piece(PassState& pass, const KeyRange& range, const RangeSummary& summary);
-  void compare_boundary(PassState& pass, const Prefix& key, const std::vector<uint64_t>& path);
-  void plan_repetition(PassState& pass, const KeyRange& range, Overlap& overlap) const;
+  void count_piece(const ChunkScope& scope, const KeyRange& range, const RangeSummary& summary,
+                   const std::string& worker_name);
+  void compare_boundary(const ChunkScope& scope, const Prefix& key, const Boundary& boundary);
+  void plan_comparison(PassState& pass, const KeyRange& range, Overlap& overlap) const;
   void add_sample_counts(ProgramResult& result) const;
   void add_sampled_bugs(ProgramResult& result) const;
 
@@ -104,6 +115,7 @@ class ProgramCoverage {
   LengthProgress length_progress_;
   uint64_t min_unexplored_count_ = 1;
   ResultStatistics statistics_;
+  std::vector<std::pair<PassId, RecordConflict>> conflicts_;
   bool has_bug_ = false;
   bool has_sampled_bug_ = false;
   bool has_divergence_ = false;

@@ -20,7 +20,7 @@ HEDDLE_MAP_STRUCT(BlockedGroup, cause, prefix_count, first_prefix);
 HEDDLE_MAP_STRUCT(SuppressionCount, rule, schedule_count);
 HEDDLE_MAP_STRUCT(ResultStatistics, repeated_count, reused_count, ancestor_replay_count,
                   cpu_time_us, busy_time_us, chunk_count, stored_bytes, fallback_counts,
-                  interleaved_sample_count);
+                  interleaved_sample_count, checked_count);
 HEDDLE_MAP_STRUCT(ProgramResult, is_complete, completed_bound, completed_switches,
                   next_length_unexplored_count, schedule_count, schedule_counts_by_preemptions,
                   unexplored_prefix_count, divergence_count, divergences, blocked_groups, bugs,

@@ -48,6 +48,8 @@ struct ResultStatistics {
   uint64_t stored_bytes = 0;  // Of the chunks, per replica.
   FallbackCounts fallback_counts;
   uint64_t interleaved_sample_count = 0;  // The random schedules of a run that explores.
+  uint64_t checked_count =
+      0;  // The schedules that a check has run again. They are not repeated_count.
 
   bool operator==(const ResultStatistics&) const = default;
 };

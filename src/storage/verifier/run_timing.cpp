@@ -14,7 +14,7 @@ constexpr int64_t kMaxUnixTimeMs = int64_t{1} << 45;
 
 bool is_plausible(const ChunkTiming& timing) {
   const auto is_short = [](uint64_t time_us) { return time_us / 1000 <= kMaxUnixTimeMs; };
-  return !timing.worker_name.empty() && timing.end_unix_time_ms >= 0 &&
+  return !timing.is_check && timing.end_unix_time_ms > 0 &&
          timing.end_unix_time_ms <= kMaxUnixTimeMs &&
          std::ranges::all_of(timing.times.times_us, is_short);
 }

@@ -60,6 +60,9 @@ class RunVerifier::State {
 
   const ProgramCoverage& get_program(uint32_t index) const { return programs_.at(index); }
 
+  void exclude_workers(std::vector<std::string> names) { excluded_workers_ = std::move(names); }
+  void set_observer(VerifierObserver observer) { observer_ = std::move(observer); }
+
   template <typename Value>
   void enqueue_call(std::function<void(State&, Callback<Value>)> call, Callback<Value> on_result) {
     calls_.add_operation([this, call = std::move(call),
@@ -242,8 +245,12 @@ class RunVerifier::State {
 
   void add_chunk(const ObjectId& id, const ChunkSummary& summary) {
     const uint32_t program_index = summary.header.scope.program_index;
-    if (program_index >= programs_.size()) return;
+    if (program_index >= programs_.size() ||
+        std::ranges::count(excluded_workers_, summary.header.statistics.timing.worker_name) > 0) {
+      return;
+    }
     ++chunk_count_;
+    if (observer_.on_chunk) observer_.on_chunk(summary);
     // The chunks of a reused program were copied from another run.
     if (summary.header.scope.run_id == run_id_) timing_.add_chunk(summary.header);
     if (auto overlap = programs_[program_index].add_chunk(id, summary)) {
@@ -270,6 +277,9 @@ class RunVerifier::State {
     for (const uint32_t index : unchecked_indexes_) {
       programs_[index].check_passes();
       builders_[index].discard_live_result();
+      for (const auto& [pass, conflict] : programs_[index].take_conflicts()) {
+        if (observer_.on_conflict) observer_.on_conflict(index, pass, conflict);
+      }
     }
     changed_indexes_.merge(std::exchange(unchecked_indexes_, {}));
   }
@@ -296,6 +306,8 @@ class RunVerifier::State {
   const std::string run_id_;
   std::vector<ProgramCoverage> programs_;
   std::vector<ResultBuilder> builders_;
+  std::vector<std::string> excluded_workers_;
+  VerifierObserver observer_;
   uint64_t chunk_count_ = 0;
   RunTimingBuilder timing_;
   bool has_bug_ = false;
@@ -320,6 +332,14 @@ RunVerifier::RunVerifier(LedgerClient& ledger, std::string run_id, std::vector<T
     : state_(std::make_unique<State>(ledger, std::move(run_id), limits, audit_segment_bytes)) {}
 
 RunVerifier::~RunVerifier() = default;
+
+void RunVerifier::exclude_workers(std::vector<std::string> worker_names) {
+  state_->exclude_workers(std::move(worker_names));
+}
+
+void RunVerifier::set_observer(VerifierObserver observer) {
+  state_->set_observer(std::move(observer));
+}
 
 void RunVerifier::refresh_chunks(Callback<bool> on_done) {
   state_->enqueue_call<bool>(&State::refresh_chunks, std::move(on_done));

@@ -55,6 +55,15 @@ struct ListingRequest {
   bool lists_ranges = false;
 };
 
+struct ChunkSummary;
+struct RecordConflict;
+
+// Both functions run during a refresh.
+struct VerifierObserver {
+  std::function<void(const ChunkSummary&)> on_chunk;
+  std::function<void(uint32_t program_index, PassId, const RecordConflict&)> on_conflict;
+};
+
 // A segment also reads about 20 chunks for its first key, and takes about half a second.
 inline constexpr uint64_t kAuditSegmentBytes = uint64_t{32} << 20;
 
@@ -69,6 +78,10 @@ class RunVerifier {
   RunVerifier(LedgerClient& ledger, std::string run_id, std::vector<TreeLimits> limits,
               uint64_t audit_segment_bytes = kAuditSegmentBytes);
   ~RunVerifier();
+
+  // Call these two before the first refresh. The chunks of the excluded workers count for nothing.
+  void exclude_workers(std::vector<std::string> worker_names);
+  void set_observer(VerifierObserver observer);
 
   // Takes in the chunks that are on a majority. The value tells whether a caught-up majority
   // answered, so that every chunk acknowledged before the call is included. If it is false, the

@@ -32,7 +32,7 @@ INSTANTIATE_TEST_SUITE_P(DISABLED_Workers, PeakLoadTest, testing::Values(600, 1'
 
 TEST_P(PeakLoadTest, ShortRunsEndSoonAndCostTheNightNoExecutor) {
   constexpr size_t kRunCount = 4;
-  SimulatedCluster cluster({.worker_count = GetParam()});
+  SimulatedCluster cluster({.worker_count = GetParam(), .coordinator = {.runs_checks = false}});
   const size_t program_count = std::min<size_t>(50, GetParam() / 12);
   cluster.submit_run(
       std::vector(program_count, SimulatedProgram{kLargeProgram.model, {2}, 200'000, 300'000}));
@@ -74,7 +74,7 @@ TEST_P(PeakLoadTest, ShortRunsEndSoonAndCostTheNightNoExecutor) {
 }
 
 TEST_P(PeakLoadTest, ANightOfUnequalProgramsKeepsWorkersBusyOnFewExecutors) {
-  SimulatedCluster cluster({.worker_count = GetParam()});
+  SimulatedCluster cluster({.worker_count = GetParam(), .coordinator = {.runs_checks = false}});
   std::vector<SimulatedProgram> programs;
   for (size_t index = 0; index < std::min<size_t>(50, GetParam() / 12); ++index) {
     const auto schedule_time_us =

@@ -145,7 +145,7 @@ TEST(SchedulingTest, WorkersKeepTheChunksThatAnotherProtocolVersionRefuses) {
   const RunReport report = cluster.wait_for_run(run_id);
   expect_complete(report, kLargeCount);
   // The estimator's probes are not stored. A discarded chunk would have 800 schedules.
-  EXPECT_NEAR(count_executions(cluster),
+  EXPECT_NEAR(count_executions(cluster) - report.result.programs[0].statistics.checked_count,
               kLargeCount + report.result.programs[0].statistics.ancestor_replay_count, 700);
 }
 
