@@ -29,7 +29,7 @@ WRITING_LOOPS = [
     "store_relaxed",
     "race_once",
     "write_after_release",
-    "allocate_once",
+    "free_once",
 ]
 PARTNERS = ["set_stop_flag", "stop_after_sleep", "yield_and_stop", "read_results"]
 MAX_SWITCH_STEP = 8
@@ -81,6 +81,7 @@ def test_fusion_changes_no_switch_point_of_polling_loops(client, tmp_path, level
         make_entry(binary, "poll_flag", 600, 0, "stop_after_sleep"),
         make_entry(binary, "start_scan", 600, 300, "set_stop_flag"),
         make_entry(binary, "saturate_backoff", 0, 300, "set_stop_flag"),
+        make_entry(binary, "saturate_backoff", 0, 40, "set_stop_flag"),
         make_entry(binary, "repeat_bounded_spin", 100, 0, "set_stop_flag"),
         make_entry(binary, "reverse_counter", 0, 400, "set_stop_flag"),
         make_entry(binary, "time_polls", 900, 0, "set_stop_flag"),
@@ -108,10 +109,10 @@ def test_fusion_hides_no_store_or_allocation(client, tmp_path):
         make_entry(binary, "store_relaxed", 80, 1000, "read_results"),
         make_entry(
             binary,
-            "allocate_once",
+            "free_once",
             300,
             200,
-            "set_stop_flag",
+            "allocate_block",
             memory_model="sequential_consistency",
         ),
     ]

@@ -27,8 +27,10 @@ void VirtualClock::apply_settings(const ScheduleSettings& settings) {
 
 void VirtualClock::add_reading(const Reading& reading, uint64_t max_duration_ns) {
   State& state = undo_log_.modify(state_);
+  is_loop_probed_ = may_be_in_bounded_loop(reading);
+  // CounterProbe needs one more long reading.
   const uint64_t duration_ns = std::min(
-      may_be_in_bounded_loop(reading) ? kMinReadingDurationNs : grow_reading_duration_ns(reading),
+      get_probed_reading_count() > 1 ? kMinReadingDurationNs : grow_reading_duration_ns(reading),
       max_duration_ns);
   state.time_ns += duration_ns;
   state.cpu_time_ns += duration_ns;
@@ -48,8 +50,9 @@ bool VirtualClock::may_be_in_bounded_loop(const Reading& reading) {
   if (!reading.is_repeated || !has_recent_reading()) {
     loop_begin_ns_ = state_.time_ns;
     short_reading_count_ = 0;
+    is_loop_waiting_ = false;
   }
-  if (state_.time_ns < loop_begin_ns_ + kMaxGrownLoopDurationNs ||
+  if (state_.time_ns < loop_begin_ns_ + kMaxGrownLoopDurationNs || is_loop_waiting_ ||
       with_waiting_loop_.contains(reading.thread)) {
     return false;
   }

@@ -5,7 +5,7 @@
 //
 // A step that does little but read the clock may be a bounded loop, such as one that measures the
 // clock's overhead. Only running it shows that. So once such readings have taken 128 ms, the next
-// max_steps / 16 take 1 us each.
+// max_steps / 16 take 1 us each, unless the loop proves to have no counter.
 #pragma once
 
 #include <algorithm>
@@ -48,6 +48,10 @@ class VirtualClock {
   // Advances the time by one reading, which takes at most `max_duration_ns`.
   void add_reading(const Reading& reading, uint64_t max_duration_ns);
 
+  // Of a loop that may be bounded, the readings since it has taken 128 ms. Otherwise 0.
+  int64_t get_probed_reading_count() const { return is_loop_probed_ ? short_reading_count_ : 0; }
+  // The readings of the current loop grow again.
+  void end_short_readings() { is_loop_waiting_ = true; }
   // The time before the consecutive readings of the current step that end with the last one.
   uint64_t get_series_begin_ns() const { return series_begin_ns_; }
 
@@ -107,6 +111,8 @@ class VirtualClock {
   // These last for one step.
   uint64_t loop_begin_ns_ = 0;  // Before the readings that have each followed a recent one.
   int64_t short_reading_count_ = 0;
+  bool is_loop_probed_ = false;
+  bool is_loop_waiting_ = false;
   int64_t repeated_reading_count_ = 0;
   uint64_t series_begin_ns_ = 0;
 };

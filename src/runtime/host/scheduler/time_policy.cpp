@@ -180,7 +180,10 @@ void TimePolicy::note_thread_creation(ThreadId parent, ThreadId child) {
 }
 
 void TimePolicy::note_segment(const SegmentResult& segment) {
-  if (segment.has_shared_write) clock_.note_change();
+  if (segment.has_shared_write) {
+    clock_.note_change();
+    counter_probe_.note_shared_write();
+  }
   if (clock_.has_recent_reading()) {
     clock_.note_accesses(segment.access_count + 1);
     // That service carries the result of a system call that the host has executed.
@@ -260,6 +263,11 @@ uint64_t TimePolicy::read_clock_ns(bool is_equal) {
   deadlines_.add_reading(
       {thread, std::exchange(has_read_clock_, true), state_.sync.unfinished_threads.size() == 1},
       is_equal, state_.waiting);
+  if (const int64_t count = clock_.get_probed_reading_count();
+      count != 0 && counter_probe_.add_reading(state_.sync.machine, thread,
+                                               state_.threads[thread].context, count - 1)) {
+    clock_.end_short_readings();
+  }
   const uint64_t duration_ns = clock_.get_time_ns() - begin_ns;
   if (duration_ns > VirtualClock::kMinReadingDurationNs) time_jumps_.add_work_time(duration_ns);
   // A polling loop that writes, such as one with a counter, must not stall the others for seconds.

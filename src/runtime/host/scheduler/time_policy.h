@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "runtime/host/scheduler/counter_probe.h"
 #include "runtime/host/scheduler/loop_policy.h"
 #include "runtime/host/scheduler/time_jumps.h"
 #include "runtime/host/scheduler/time_slices.h"
@@ -118,6 +119,7 @@ class TimePolicy {
   // These last for one step.
   bool has_read_clock_ = false;
   bool has_polled_clock_ = false;
+  CounterProbe counter_probe_;
   ThreadSet earlier_waiters_;  // Under TimeControl::kShowStallsAfterWakeups.
 };
 
