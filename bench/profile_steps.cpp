@@ -1,5 +1,6 @@
 // Measures the cost of a step. One test process runs evenly spaced children of a program's root,
 // in several rounds. The first round fills the cache, so the later ones have no misses.
+// Only the steps from the forced switch on are counted.
 
 #include <fmt/core.h>
 
@@ -11,6 +12,8 @@
 
 namespace heddle {
 namespace {
+
+constexpr uint32_t kBatchTimeMs = 20;
 
 struct Options {
   ProgramSource source{std::filesystem::current_path()};
@@ -35,13 +38,14 @@ std::vector<Prefix> select_children(const runtime_api::ScheduleResult& root, siz
 }
 
 // Fingerprints are left out, since the addresses in libc follow the size of the runtime.
-size_t hash_result(runtime_api::ScheduleResult& result) {
-  std::string text = fmt::format("{} {}", result.summary.step_count, result.findings.size());
+uint64_t hash_result(const runtime_api::ScheduleResult& result) {
+  constexpr uint64_t kFactor = 0x9e3779b97f4a7c15;
+  uint64_t hash = result.summary.step_count * kFactor + result.findings.size();
   for (const SwitchPointSpan& span : result.switch_points) {
-    text += fmt::format(" {} {} {}", span.first_step, span.step_count,
-                        span.get_first_choice().get_code() + span.alternatives.size());
+    for (const uint64_t word : span.alternatives.words) hash = hash * kFactor + word;
+    hash = (hash * kFactor + span.first_step) * kFactor + span.step_count;
   }
-  return std::hash<std::string>()(text);
+  return hash;
 }
 
 void profile_steps(const Options& options) {
@@ -56,13 +60,15 @@ void profile_steps(const Options& options) {
     const double start_seconds = process.get_cpu_seconds();
     uint64_t step_count = 0;
     uint64_t hash = 0;
-    for (const Prefix& prefix : prefixes) {
-      runtime_api::ScheduleResult result = std::move(process.run_batch({{prefix}}).front());
-      if (result.summary.status != runtime_api::ScheduleStatus::kExecuted) {
-        fmt::print("{}: {}\n", format_prefix(prefix), result.detail);
+    for (auto next = prefixes.begin(); next != prefixes.end();) {
+      for (const auto& result : process.run_batch({{next, prefixes.end()}, kBatchTimeMs})) {
+        if (result.summary.status != runtime_api::ScheduleStatus::kExecuted) {
+          fmt::print("{}: {}\n", format_prefix(*next), result.detail);
+        }
+        step_count += result.summary.step_count - next->back().step;
+        hash += hash_result(result);
+        ++next;
       }
-      step_count += result.summary.step_count;
-      hash += hash_result(result);
     }
     const double seconds = process.get_cpu_seconds() - start_seconds;
     fmt::print("{} schedules of {} steps: {:.3f} core-ms each, {:.1f} ns per step, hash {:016x}\n",

@@ -121,7 +121,7 @@ def test_fusion_hides_no_store_or_allocation(client, tmp_path):
 
 def test_fusion_hides_no_end_of_a_scope(client, tmp_path):
     binary = compile_program("fixtures/tight_loops.c", flags=["-O2"])
-    entries = [make_entry(binary, "end_scope_once", 600, 300, "write_local")]
+    entries = [make_entry(binary, "end_scope_once", 600, 300, "write_local", max_switch_step=20)]
     assert compare_records(client, tmp_path, entries) != {"pass"}
 
 
