@@ -76,7 +76,7 @@ class MeasuringTransport final : public Transport {
       : loop_(loop),
         transport_(loop, config.get_addresses({NodeRole::kStorage, NodeRole::kCoordinator}),
                    identity),
-        storage_node_names_(config.list_node_names(NodeRole::kStorage)) {}
+        config_(config) {}
 
   void send_request(const std::string& node_name, const std::string& path, std::string request,
                     int64_t timeout_ms, Callback<std::string> on_response) override {
@@ -95,12 +95,15 @@ class MeasuringTransport final : public Transport {
     transport_.register_handler(path, allowed_roles, std::move(handler));
   }
 
+  void add_node_address(const std::string& node_name, const std::string& address) override {
+    transport_.add_node_address(node_name, address);
+  }
+
  private:
   struct PendingChunk {
     int64_t send_time_ms;
     uint32_t record_count;
-    std::vector<Epoch> epochs;
-    NodeMask acknowledged_nodes = 0;
+    std::map<uint32_t, std::pair<std::vector<Epoch>, NodeMask>> acknowledgements_by_group;
   };
 
   std::string record_send(const std::string& request) {
@@ -111,8 +114,7 @@ class MeasuringTransport final : public Transport {
       record_count += read_chunk_header(further.content()).record_count;
     }
     pending_chunks_.try_emplace(chunk.id(),
-                                PendingChunk{loop_.get_monotonic_time_ms(), record_count,
-                                             std::vector<Epoch>(storage_node_names_.size())});
+                                PendingChunk{loop_.get_monotonic_time_ms(), record_count});
     return chunk.id();
   }
 
@@ -122,11 +124,13 @@ class MeasuringTransport final : public Transport {
     if (entry == pending_chunks_.end()) return;
     PendingChunk& chunk = entry->second;
     const auto response = parse_message<v1::PutObjectResponse>(response_bytes).get_value();
-    const size_t node =
-        std::ranges::find(storage_node_names_, node_name) - storage_node_names_.begin();
-    chunk.epochs[node].assign(response.epoch().begin(), response.epoch().end());
-    chunk.acknowledged_nodes |= 1U << node;
-    if (!contains_quorum(chunk.epochs, chunk.acknowledged_nodes)) return;
+    const StorageGroup group = config_.get_storage_group(config_.get_node(node_name).group_number);
+    const size_t node = std::distance(group.addresses.begin(), group.addresses.find(node_name));
+    auto& [epochs, acknowledged_nodes] = chunk.acknowledgements_by_group[group.number];
+    epochs.resize(group.addresses.size());
+    epochs[node].assign(response.epoch().begin(), response.epoch().end());
+    acknowledged_nodes |= 1U << node;
+    if (!contains_quorum(epochs, acknowledged_nodes)) return;
     fmt::print("{} {} {}\n", loop_.get_unix_time_ms(), chunk.record_count,
                loop_.get_monotonic_time_ms() - chunk.send_time_ms);
     std::fflush(stdout);
@@ -135,7 +139,7 @@ class MeasuringTransport final : public Transport {
 
   EventLoop& loop_;
   GrpcTransport transport_;
-  const std::vector<std::string> storage_node_names_;
+  const ClusterConfig& config_;
   std::map<std::string, PendingChunk> pending_chunks_;
 };
 
@@ -151,7 +155,7 @@ void run_workers(const ClusterConfig& config, const std::string& name, int worke
   for (int index = 0; index < worker_count; ++index) {
     WorkerOptions options{fmt::format("{}-{}", name, index),
                           config.list_node_names(NodeRole::kCoordinator),
-                          config.list_node_names(NodeRole::kStorage)};
+                          config.list_first_group_names()};
     if (chunk_interval_ms > 0) {
       options.min_chunk_interval_ms = options.max_chunk_interval_ms = chunk_interval_ms;
     }

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Shows that the tests detect each defect in tests/*/defects.toml.
 
-It changes no source file and no build output. Build the targets `all` and `simulate` first.
+It changes no source file and no build output. Build the targets `all` and `unit_tests` first.
 Arguments select defects by name.
 """
 
@@ -18,7 +18,8 @@ from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
 BUILD_DIRECTORY = SOURCE_DIRECTORY / "build"
-LAST_SEED = 200  # The seeds that CI runs must suffice.
+# The seeds that CI runs must suffice.
+SEED_COUNTS_BY_FIRST_SEED = {1: 200, 10_000_001: 75}
 
 
 def run_compiler(command: list[str], output_path: Path) -> None:
@@ -59,7 +60,8 @@ def build_mutant(defect: dict[str, str], target: str, output_path: Path) -> None
 def find_violation(defect: dict[str, str], directory: Path) -> str | None:
     """Returns the output for a seed that violates the promise that `defect` should break."""
     build_mutant(defect, "simulate", directory / "simulate")
-    for seed in map(str, range(1, LAST_SEED + 1)):
+    first_seed = int(defect.get("first_seed", 1))
+    for seed in map(str, range(first_seed, first_seed + SEED_COUNTS_BY_FIRST_SEED[first_seed])):
         output = subprocess.run(
             [directory / "simulate", seed, seed],
             env=os.environ | {"TMPDIR": str(directory)},
@@ -88,8 +90,16 @@ def find_failing_test(defect: dict[str, str], directory: Path) -> str | None:
     return next((line for line in output.splitlines() if line.startswith("FAILED")), None)
 
 
+def find_failing_unit_test(defect: dict[str, str], directory: Path) -> str | None:
+    build_mutant(defect, defect["unit_test"], directory / "test")
+    output = subprocess.run([directory / "test"], capture_output=True, text=True).stdout
+    return next((line for line in output.splitlines() if "FAILED" in line), None)
+
+
 def check_defect(name: str, defect: dict[str, str]) -> bool:
     find_failure = find_violation if "promise" in defect else find_failing_test
+    if "unit_test" in defect:
+        find_failure = find_failing_unit_test
     with tempfile.TemporaryDirectory() as directory:
         failure = find_failure(defect, Path(directory))
     print(f"{name}: detected by {failure}" if failure else f"{name}: NOT DETECTED", flush=True)
@@ -100,7 +110,7 @@ def main() -> int:
     paths = sorted(SOURCE_DIRECTORY.glob("tests/*/defects.toml"))
     defects = tomllib.loads("".join(path.read_text() for path in paths))
     defects = {name: defects[name] for name in sys.argv[1:] or defects}
-    with ThreadPoolExecutor(os.cpu_count()) as executor:
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         detections = list(executor.map(check_defect, defects.keys(), defects.values()))
     return 0 if all(detections) else 1
 

@@ -2,6 +2,7 @@
 # Usage: simulate.sh [FIRST_SEED LAST_SEED]
 # Runs simulation seeds on all cores, 1 to 10000 by default, and prints those that fail.
 # The seeds from 1000000 on have runs of many small programs.
+# Those from 10000000 on add and drain storage groups.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

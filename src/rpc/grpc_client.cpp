@@ -173,20 +173,19 @@ struct GrpcClient::State : std::enable_shared_from_this<State> {
     });
   }
 
-  Result<std::string> take_result(const std::string& node_name, UnaryCall& call) const {
+  static Result<std::string> take_result(const std::string& peer, UnaryCall& call) {
     if (call.status.ok()) return drain_byte_buffer(call.response);
     for (const auto& [error_code, status_code] : kStatusCodes) {
       if (call.status.error_code() == status_code) {
         return Error(error_code, call.status.error_message());
       }
     }
-    return Error(ErrorCode::kUnavailable,
-                 fmt::format("{} at {}: {}", node_name, addresses.at(node_name),
-                             call.status.error_message()));
+    return Error(ErrorCode::kUnavailable, peer + ": " + call.status.error_message());
   }
 
   EventLoop& loop;
   NodeAddresses addresses;
+  std::set<std::string> added_node_names;  // Their addresses are from add_node_address.
   Headers headers;
   bool keeps_idle_connections_alive = false;  // etcd closes a connection that pings while idle.
   std::shared_ptr<grpc::ChannelCredentials> credentials;
@@ -226,6 +225,14 @@ void GrpcClient::connect_to_nodes() {
   }
 }
 
+void GrpcClient::add_node_address(const std::string& node_name, const std::string& address) {
+  const auto [entry, is_new] = state_->addresses.emplace(node_name, address);
+  if (is_new) state_->added_node_names.insert(node_name);
+  if (entry->second == address || !state_->added_node_names.contains(node_name)) return;
+  entry->second = address;
+  state_->channels.erase(node_name);
+}
+
 void GrpcClient::send_request(const std::string& node_name, const std::string& path,
                               const std::string& request, int64_t timeout_ms,
                               Callback<std::string> on_response) {
@@ -250,11 +257,12 @@ void GrpcClient::send_request(const std::string& node_name, const std::string& p
       grpc::GenericStub(state_->get_channel(node_name))
           .PrepareUnaryCall(&call->context, path, make_byte_buffer(request), &state_->queue);
   call->reader->StartCall();
-  void* tag = make_completion_tag(
-      [state = state_.get(), call, node_name, on_response = std::move(on_response)](bool) mutable {
-        state->post_result(std::move(on_response), state->take_result(node_name, *call));
-        state->end_call(call->context);
-      });
+  void* tag = make_completion_tag([state = state_.get(), call,
+                                   peer = node_name + " at " + state_->addresses.at(node_name),
+                                   on_response = std::move(on_response)](bool) mutable {
+    state->post_result(std::move(on_response), State::take_result(peer, *call));
+    state->end_call(call->context);
+  });
   call->reader->Finish(&call->response, &call->status, tag);
 }
 

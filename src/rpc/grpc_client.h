@@ -31,6 +31,9 @@ class GrpcClient {
   // idle. Call it before the first request.
   void connect_to_nodes();
 
+  // As Transport::add_node_address.
+  void add_node_address(const std::string& node_name, const std::string& address);
+
   // As Transport::send_request.
   void send_request(const std::string& node_name, const std::string& path,
                     const std::string& request, int64_t timeout_ms,

@@ -22,6 +22,10 @@ class GrpcTransport final : public Transport {
     handlers_.register_handler(path, allowed_roles, std::move(handler));
   }
 
+  void add_node_address(const std::string& node_name, const std::string& address) override {
+    client_.add_node_address(node_name, address);
+  }
+
   void connect_to_nodes() { client_.connect_to_nodes(); }
 
   const HandlerTable& get_handlers() const { return handlers_; }

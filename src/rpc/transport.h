@@ -42,6 +42,9 @@ class Transport {
   // An Error that `handler` throws becomes the response.
   virtual void register_handler(const std::string& path, uint32_t allowed_roles,
                                 Handler handler) = 0;
+
+  // Names the address of a node that has joined since the start. A configured address stays.
+  virtual void add_node_address(const std::string& /*node_name*/, const std::string& /*address*/) {}
 };
 
 template <typename Message>

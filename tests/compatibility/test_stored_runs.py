@@ -184,5 +184,5 @@ def test_cluster_gives_the_same_answers_and_then_needs_no_etcd_data(release, tmp
             cluster.client.run_command("delete", run_id, exit_codes=(0,))
         cluster.stop_nodes()
         shutil.rmtree(tmp_path / "etcd-0/data")
-        cluster.start_nodes()
+        cluster.start_nodes("--storage-groups=2")
         check_answers(cluster.client, fixture)

@@ -6,9 +6,12 @@ import traceback
 from pathlib import Path
 
 from faults.failover_benchmark import run_failover_benchmark
+from faults.group_scenarios import GROUP_SCENARIOS
 from faults.harness import Harness
 from faults.random_faults import run_random_faults
-from faults.scenarios import SCENARIOS
+from faults.scenarios import SCENARIOS as SINGLE_GROUP_SCENARIOS
+
+SCENARIOS = SINGLE_GROUP_SCENARIOS | GROUP_SCENARIOS
 
 
 def parse_arguments():
@@ -30,7 +33,8 @@ def run_scenario(arguments):
     directory = arguments.directory.resolve()
     directory.mkdir(parents=True)
     worker_count = 1 if arguments.scenario in SCENARIOS else arguments.workers
-    harness = Harness(directory, worker_count, arguments.retention_seconds)
+    group_count = 3 if arguments.scenario in GROUP_SCENARIOS else 1
+    harness = Harness(directory, worker_count, arguments.retention_seconds, group_count)
     if arguments.scenario == "random":
         run_random_faults(harness, arguments.seed, arguments.seconds, arguments.heavy_load)
     elif arguments.scenario == "failover_benchmark":

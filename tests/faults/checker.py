@@ -257,17 +257,21 @@ def _get_expiry_times(events):
 
 
 def _check_stored_chunks(events, runs):
-    """P1: a majority of the disks has each acknowledged chunk, exactly until its run is removed."""
+    """P1: a majority of one group has each acknowledged chunk, exactly until its run is removed."""
     runs_by_id = {run.run_id: run for run in runs}
     removal_times = _get_expiry_times(events) | {
         run.run_id: run.earliest_removal_time for run in runs
     }
     for disks in events["disks"]:
-        stores = disks["chunk_ids_by_node"].values()
-        copy_counts = Counter(chunk_id for store in stores for chunk_id in set(store))
+        stores_by_group = defaultdict(list)
+        for name, store in disks["chunk_ids_by_node"].items():
+            stores_by_group[disks.get("group_numbers", {}).get(name, 0)].append(set(store))
+        copy_counts = Counter()  # The most copies in one group. All groups have one size.
+        for stores in stores_by_group.values():
+            copy_counts |= Counter(chunk_id for store in stores for chunk_id in store)
         for event in events["acknowledgement"]:
             run, copy_count = runs_by_id.get(event["run_id"]), copy_counts[event["chunk_id"]]
-            if 2 * copy_count > len(stores):
+            if 2 * copy_count > len(stores_by_group[0]):
                 if run and run.deletion_time < disks["time"]:
                     yield f"chunk {event['chunk_id']} of a deleted run is on {copy_count} disks"
             elif event["time"] <= disks["time"] < removal_times.get(event["run_id"], math.inf):

@@ -30,17 +30,19 @@ CHUNK_KEY_PATTERN = re.compile(r"^d\S+/c\w{16}(\w{64})", re.MULTILINE)
 
 
 class FaultCluster(LocalCluster):
-    def __init__(self, directory, history, worker_count, retention_seconds):
+    def __init__(self, directory, history, worker_count, retention_seconds, group_count):
+        """Only the first storage group is started."""
         super().__init__(directory)
         self.history = history
         self.retention_seconds = retention_seconds
-        counts = {"etcd": 3, "storage": 3, "coordinator": 2, "worker": worker_count}
+        counts = {"etcd": 3, "storage": 3 * group_count, "coordinator": 2, "worker": worker_count}
         self.node_names = [f"{role}-{index}" for role in counts for index in range(counts[role])]
         self.network = Network(self.node_names)
         options = [
             f"{option}={','.join(map(self.network.addresses.get, self.list_names(role)))}"
             for role, option in INIT_OPTIONS.items()
         ]
+        options.append(f"--storage-groups={group_count}")
         run_heddle("cluster", "init", directory, *options, exit_codes=(0,))
         self.add_worker_setting('shared_cache_directory = "shared_cache"')
         self.cluster_file.write_text(
@@ -50,8 +52,10 @@ class FaultCluster(LocalCluster):
         history.record_event("configuration", retention_seconds=retention_seconds)
         self.disks = {name: self._create_disk(name) for name in self.node_names}
         self.pools = []
+        further_names = self.list_names("storage")[3:]
         self._processes = {}
         self._log_offsets = {}  # Where the log of each node's current process begins.
+        self.node_names = [name for name in self.node_names if name not in further_names]
         self.start_processes(*self.node_names)
         self.wait_until_healthy()
 
@@ -69,6 +73,17 @@ class FaultCluster(LocalCluster):
 
     def list_names(self, role):
         return [name for name in self.node_names if name.startswith(role)]
+
+    def start_group(self, number):
+        """Returns the names of the group's nodes, which have not yet joined."""
+        names = [f"storage-{3 * number + index}" for index in range(3)]
+        self.node_names += names
+        self.start_processes(*names)
+        return names
+
+    def remove_nodes(self, names):
+        self.kill_processes(*names)
+        self.node_names = [name for name in self.node_names if name not in names]
 
     def add_worker_setting(self, line):
         """Adds `line` to each worker's table. It applies from the worker's next start."""
@@ -165,7 +180,7 @@ class FaultCluster(LocalCluster):
 
     def list_acknowledgements(self):
         """Returns what the nodes have logged as acknowledged by a majority."""
-        logs = {name: self.read_log(name) for name in self.node_names}
+        logs = {name: self.read_log(name) for name in self._log_offsets}
         for pool in self.pools:
             logs |= {name: path.read_text() for name, path in pool.log_paths.items()}
         return [
@@ -194,4 +209,10 @@ class FaultCluster(LocalCluster):
             command = ["ldb", f"--db={self.disks[name].directory / 'store'}", "scan", "--no_value"]
             keys = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
             chunk_ids_by_node[name] = CHUNK_KEY_PATTERN.findall(keys)
-        self.history.record_event("disks", time=start_time, chunk_ids_by_node=chunk_ids_by_node)
+        group_numbers = {node["name"]: node.get("group", 0) for node in self.list_nodes()}
+        self.history.record_event(
+            "disks",
+            time=start_time,
+            chunk_ids_by_node=chunk_ids_by_node,
+            group_numbers=group_numbers,
+        )

@@ -62,6 +62,13 @@ class Disk:
 
         wait_until(try_allocation)  # The node may delete a file just after an allocation.
 
+    def fill_space_to_reserve(self):
+        """Leaves half of a storage node's reserve, so that it refuses only new objects."""
+        length = shutil.disk_usage(self.directory).free - (128 << 20)
+        subprocess.run(
+            ["fallocate", "--length", str(length), self.directory / "filler"], check=True
+        )
+
     def release_space(self):
         """Frees the blocks durably, so that a later power loss does not fill the disk again."""
         (self.directory / "filler").unlink()

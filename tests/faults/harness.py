@@ -14,11 +14,11 @@ SLOW_EXECUTION = ("--executor", "replay")
 
 
 class Harness:
-    def __init__(self, directory, worker_count, retention_seconds):
+    def __init__(self, directory, worker_count, retention_seconds, group_count):
         self.directory = directory
         self.history = History(directory / "history.jsonl")
         self.cluster = FaultCluster(
-            directory / "cluster", self.history, worker_count, retention_seconds
+            directory / "cluster", self.history, worker_count, retention_seconds, group_count
         )
         self.client = RecordingClient(self.cluster.client, self.history)
 

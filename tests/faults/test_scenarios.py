@@ -3,6 +3,7 @@ import subprocess
 
 import pytest
 
+from faults.group_scenarios import GROUP_SCENARIOS
 from faults.scenarios import SCENARIOS
 from support.paths import SOURCE_DIRECTORY
 
@@ -16,7 +17,7 @@ def run_scenario(*arguments):
     subprocess.run([SOURCE_DIRECTORY / "scripts" / "run_faults.sh", *arguments], check=True)
 
 
-@pytest.mark.parametrize("name", SCENARIOS)
+@pytest.mark.parametrize("name", SCENARIOS | GROUP_SCENARIOS)
 def test_scenario_keeps_the_promises(name, tmp_path):
     run_scenario(name, tmp_path / "scenario")
 

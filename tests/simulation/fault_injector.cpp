@@ -11,12 +11,14 @@ RecordingDisk& get_recording_disk(SimulatedCluster& cluster, const std::string& 
   return dynamic_cast<RecordingDisk&>(cluster.get_disk(node_name));
 }
 
-FaultInjector::FaultInjector(SimulatedCluster& cluster)
+FaultInjector::FaultInjector(SimulatedCluster& cluster, bool changes_groups)
     : cluster_(cluster),
       simulation_(cluster.simulation),
       max_interval_ms_(int64_t{1'000} << simulation_.draw_integer(0, 3)) {
-  for (const auto& names :
-       {cluster.storage_names, cluster.coordinator_names, cluster.worker_names}) {
+  for (const auto& names : cluster.storage_groups) {
+    storage_names_.insert(storage_names_.end(), names.begin(), names.end());
+  }
+  for (const auto& names : {storage_names_, cluster.coordinator_names, cluster.worker_names}) {
     process_names_.insert(process_names_.end(), names.begin(), names.end());
   }
   endpoint_names_ = process_names_;
@@ -31,6 +33,14 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster)
           &Self::fill_worker_disk, &Self::exhaust_worker_memory, &Self::lose_metadata,
           &Self::crash_all_nodes, &Self::pause_leader_with_one_storage_node}) {
       if (simulation_.draw_boolean(0.4)) enabled_faults_.push_back(fault);
+    }
+  }
+  if (changes_groups) {
+    enabled_faults_.insert(enabled_faults_.end(),
+                           {&Self::add_group, &Self::drain_group, &Self::drain_group});
+    for (const auto fault : {&Self::crash_group, &Self::isolate_group, &Self::fill_group,
+                             &Self::cut_off_leader_from_group}) {
+      if (simulation_.draw_boolean(0.5)) enabled_faults_.push_back(fault);
     }
   }
   schedule_fault();
@@ -61,6 +71,11 @@ int64_t FaultInjector::draw_duration_ms() {
 
 const std::string& FaultInjector::draw_name(const std::vector<std::string>& names) {
   return names[simulation_.draw_integer(0, std::ssize(names) - 1)];
+}
+
+const std::vector<std::string>& FaultInjector::draw_group() {
+  const int64_t last_number = std::ssize(cluster_.storage_groups) - 1;
+  return cluster_.storage_groups[last_number == 0 ? 0 : simulation_.draw_integer(0, last_number)];
 }
 
 void FaultInjector::start_fault(std::string_view kind, std::string_view target, Action undo) {
@@ -128,8 +143,11 @@ bool FaultInjector::can_lose_disk(const std::string& node_name) {
   std::erase_if(recovering_node_names_, [&](const std::string& name) {
     return cluster_.is_running(name) && cluster_.get_storage_node(name).get_status().is_caught_up;
   });
-  return recovering_node_names_.contains(node_name) ||
-         recovering_node_names_.size() < cluster_.storage_names.size() / 2;
+  const std::vector<std::string>& group =
+      cluster_.storage_groups[cluster_.get_group_number(node_name)];
+  const size_t recovering_count = std::ranges::count_if(
+      group, [this](const std::string& name) { return recovering_node_names_.contains(name); });
+  return recovering_node_names_.contains(node_name) || recovering_count < group.size() / 2;
 }
 
 // The new disk is empty, or a backup from the node's previous disk replacement.
@@ -212,7 +230,7 @@ void FaultInjector::slow_down_disk() {
 }
 
 void FaultInjector::fail_disk() {
-  const std::string& name = draw_name(cluster_.storage_names);
+  const std::string& name = draw_name(storage_names_);
   MemoryDisk& disk = cluster_.get_disk(name);
   disk.set_failing(true);
   start_fault("failing disk", name, [&disk] { disk.set_failing(false); });
@@ -220,7 +238,7 @@ void FaultInjector::fail_disk() {
 
 // A commit is atomic in the simulation, so this is what puts a crash between a write and its sync.
 void FaultInjector::fail_disk_sync() {
-  const std::string name = draw_name(cluster_.storage_names);
+  const std::string name = draw_name(storage_names_);
   get_recording_disk(cluster_, name).is_sync_failing = true;
   start_fault("failing sync, then crash", name, [=, this] {
     get_recording_disk(cluster_, name).is_sync_failing = false;
@@ -230,16 +248,16 @@ void FaultInjector::fail_disk_sync() {
 }
 
 void FaultInjector::fill_disk() {
-  const std::string& name = draw_name(cluster_.storage_names);
+  const std::string& name = draw_name(storage_names_);
   MemoryDisk& disk = cluster_.get_disk(name);
   disk.set_capacity(0);
   start_fault("full disk", name, [&disk] { disk.set_capacity(UINT32_MAX); });
 }
 
-void FaultInjector::lose_disk() { replace_disk(draw_name(cluster_.storage_names)); }
+void FaultInjector::lose_disk() { replace_disk(draw_name(storage_names_)); }
 
 void FaultInjector::corrupt_disk() {
-  const std::string name = draw_name(cluster_.storage_names);
+  const std::string name = draw_name(storage_names_);
   if (!can_lose_disk(name)) return;
   stop_node(name, /*loses_power=*/true);
   recovering_node_names_.insert(name);
@@ -250,7 +268,7 @@ void FaultInjector::corrupt_disk() {
 // A minority misses some writes. Then one node that has them loses its disk, and the others that
 // have them crash, so the remaining majority lacks acknowledged chunks.
 void FaultInjector::lose_disk_while_peer_lags() {
-  std::vector<std::string> names = cluster_.storage_names;
+  std::vector<std::string> names = draw_group();
   std::rotate(names.begin(), names.begin() + simulation_.draw_integer(0, std::ssize(names) - 1),
               names.end());
   const auto minority_count = std::ssize(names) / 2;
@@ -330,6 +348,48 @@ void FaultInjector::exhaust_worker_memory() {
   set_exhausted(true);
   start_fault("out of memory", affects_all ? "all workers" : cluster_.worker_names.front(),
               std::bind_front(set_exhausted, false));
+}
+
+void FaultInjector::add_group() {
+  constexpr size_t kMaxGroupCount = 5;
+  if (cluster_.storage_groups.size() == kMaxGroupCount) return;
+  cluster_.add_storage_group();
+  for (auto* names : {&storage_names_, &process_names_, &endpoint_names_}) {
+    std::ranges::copy(cluster_.storage_groups.back(), std::back_inserter(*names));
+  }
+  start_fault("new group", cluster_.storage_groups.back().front(), [] {});
+}
+
+// The command runs beside the workload, and the next one kills it. It may be refused.
+void FaultInjector::drain_group() {
+  const uint32_t number = cluster_.get_group_number(draw_group().front());
+  cluster_.start_node("operator");
+  cluster_.get_client("operator").drain_storage_group(number, nullptr, [](const Result<>&) {});
+  start_fault("drain", std::to_string(number), [] {});
+}
+
+void FaultInjector::isolate_group() {
+  const std::vector<std::string>& names = draw_group();
+  start_fault("isolated group", names.front(),
+              block_links(list_crossing_links({names.begin(), names.end()}, false)));
+}
+
+void FaultInjector::fill_group() {
+  const std::vector<std::string>& names = draw_group();
+  const auto set_capacity = [this, names](uint64_t capacity_bytes) {
+    for (const std::string& name : names) cluster_.get_disk(name).set_capacity(capacity_bytes);
+  };
+  set_capacity(0);
+  start_fault("full group", names.front(), std::bind_front(set_capacity, UINT32_MAX));
+}
+
+// The leader's drain misses some nodes, which workers and other readers still reach.
+void FaultInjector::cut_off_leader_from_group() {
+  std::vector<Link> links;
+  for (const std::string& name : draw_group()) {
+    if (simulation_.draw_boolean(0.5)) links.emplace_back(cluster_.coordinator_names.front(), name);
+  }
+  start_fault("leader cut off from a group", "", block_links(links));
 }
 
 }  // namespace heddle

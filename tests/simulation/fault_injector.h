@@ -14,7 +14,8 @@ RecordingDisk& get_recording_disk(SimulatedCluster& cluster, const std::string& 
 
 class FaultInjector {
  public:
-  explicit FaultInjector(SimulatedCluster& cluster);
+  // With `changes_groups`, it also adds and drains storage groups, and fails whole ones.
+  FaultInjector(SimulatedCluster& cluster, bool changes_groups);
 
   // Ends all faults, restarts all nodes and starts no further fault.
   void stop_faults();
@@ -29,6 +30,7 @@ class FaultInjector {
   void schedule_fault();
   int64_t draw_duration_ms();
   const std::string& draw_name(const std::vector<std::string>& names);
+  const std::vector<std::string>& draw_group();
   // Runs `undo` after a random duration, or in stop_faults.
   void start_fault(std::string_view kind, std::string_view target, Action undo);
   void end_fault(uint64_t fault_number);
@@ -48,7 +50,7 @@ class FaultInjector {
   void partition_network();
   void isolate_node();
   void crash_node();
-  void crash_all_storage_nodes() { cut_power(cluster_.storage_names); }
+  void crash_all_storage_nodes() { cut_power(storage_names_); }
   void crash_all_nodes() { cut_power(process_names_); }
   void pause_node() { start_pause(draw_name(process_names_)); }
   void pause_leader_with_one_storage_node();
@@ -63,11 +65,19 @@ class FaultInjector {
   void lose_disk_while_peer_lags();
   void fill_worker_disk();
   void exhaust_worker_memory();
+
+  void add_group();
+  void drain_group();
+  void crash_group() { cut_power(draw_group()); }
+  void isolate_group();
+  void fill_group();
+  void cut_off_leader_from_group();
   void stop_worker();
   void replace_worker();
 
   SimulatedCluster& cluster_;
   Simulation& simulation_;
+  std::vector<std::string> storage_names_;  // Of all groups.
   std::vector<std::string> process_names_;
   std::vector<std::string> endpoint_names_;  // The processes, the client and the metadata store.
   std::vector<void (FaultInjector::*)()> enabled_faults_;

@@ -16,10 +16,10 @@ std::string_view extract_chunk(std::string_view disk_value) {
 
 void LedgerHistory::record_sync(const std::string& node_name, std::string_view chunk_bytes) {
   ObservedChunk& chunk = chunks_[compute_content_hash(chunk_bytes)];
-  if (!chunk.synced_node_names.insert(node_name).second ||
-      chunk.synced_node_names.size() != majority_count_) {
-    return;
-  }
+  const size_t group_number = std::stoul(node_name.substr(node_name.find('-') + 1)) / group_size_;
+  std::set<std::string>& synced_names = chunk.synced_names_by_group[group_number];
+  synced_names.insert(node_name);
+  if (2 * synced_names.size() <= group_size_ || std::exchange(chunk.is_durable, true)) return;
   ChunkReader reader(chunk_bytes);
   chunk.scope = reader.get_header().scope;
   while (chunk.scope.kind == ChunkKind::kCoverage && reader.read_record()) {
@@ -31,8 +31,8 @@ void LedgerHistory::record_sync(const std::string& node_name, std::string_view c
 
 void LedgerHistory::record_acknowledgement(const std::string& chunk_id) {
   const ObservedChunk& chunk = chunks_[chunk_id];
-  check_promise("P1", is_durable(chunk_id), "chunk {} is acknowledged, but synced on {} disks",
-                chunk_id, chunk.synced_node_names.size());
+  check_promise("P1", is_durable(chunk_id),
+                "chunk {} is acknowledged, but no majority has synced it", chunk_id);
   if (!acknowledged_chunk_ids_[chunk.scope.run_id].insert(chunk_id).second) return;
   ++acknowledgement_count_;
   for (const Record& record : chunk.records) {
@@ -43,7 +43,7 @@ void LedgerHistory::record_acknowledgement(const std::string& chunk_id) {
 
 bool LedgerHistory::is_durable(const std::string& chunk_id) const {
   const auto chunk = chunks_.find(chunk_id);
-  return chunk != chunks_.end() && chunk->second.synced_node_names.size() >= majority_count_;
+  return chunk != chunks_.end() && chunk->second.is_durable;
 }
 
 DurableRecord& LedgerHistory::add_durable_record(const ChunkScope& scope, const Record& record) {

@@ -24,10 +24,10 @@ using DurableRecords = std::map<Prefix, std::vector<DurableRecord>>;
 
 class LedgerHistory {
  public:
-  explicit LedgerHistory(size_t storage_count) : majority_count_(storage_count / 2 + 1) {}
+  explicit LedgerHistory(size_t group_size) : group_size_(group_size) {}
 
   void record_sync(const std::string& node_name, std::string_view chunk_bytes);
-  // Checks P1: a majority must have synced the chunk.
+  // Checks P1: a majority of one group must have synced the chunk.
   void record_acknowledgement(const std::string& chunk_id);
 
   uint64_t get_acknowledgement_count() const { return acknowledgement_count_; }
@@ -43,12 +43,13 @@ class LedgerHistory {
   struct ObservedChunk {
     ChunkScope scope;
     std::vector<Record> records;
-    std::set<std::string> synced_node_names;
+    std::map<size_t, std::set<std::string>> synced_names_by_group;
+    bool is_durable = false;
   };
 
   DurableRecord& add_durable_record(const ChunkScope& scope, const Record& record);
 
-  const size_t majority_count_;
+  const size_t group_size_;
   uint64_t acknowledgement_count_ = 0;
   std::map<std::string, ObservedChunk> chunks_;
   std::map<std::pair<std::string, uint32_t>, DurableRecords> records_;

@@ -17,7 +17,14 @@ namespace {
 constexpr int64_t kRecoveryTimeoutMs = 30'000;
 
 // From this seed on, runs have up to 16 programs, most of them small, and always use batches.
-bool has_many_programs(uint64_t seed) { return seed >= 1'000'000; }
+constexpr uint64_t kFirstBatchSeed = 1'000'000;
+// From this seed on, storage groups are added and drained, and only every fourth seed has batches.
+constexpr uint64_t kFirstGroupSeed = 10'000'000;
+
+bool changes_groups(uint64_t seed) { return seed >= kFirstGroupSeed; }
+bool has_many_programs(uint64_t seed) {
+  return changes_groups(seed) ? seed % 4 == 0 : seed >= kFirstBatchSeed;
+}
 
 // In the second half of each million seeds, all workers but the first belong to a pool.
 bool has_pool(uint64_t seed) { return seed % 1'000'000 >= 500'000; }
@@ -27,16 +34,22 @@ SimulatedClusterOptions draw_cluster_options(uint64_t seed) {
   const auto draw = [&](std::initializer_list<uint32_t> values) {
     return std::data(values)[random.draw_integer(0, std::ssize(values) - 1)];
   };
-  return {.seed = seed,
-          .storage_count = draw({1, 3, 3, 3, 3, 3, 5, 5}),
-          .coordinator_count = draw({1, 2, 2, 3}),
-          .worker_count = draw({1, 2, 3, 4, 5}),
-          .first_pool_worker_index = has_pool(seed) ? 1 : SIZE_MAX,
-          .worker = {.slot_count = draw({1, 1, 2}),
-                     .max_chunk_interval_ms = draw({1'000, 8'000}),
-                     .max_spool_bytes = draw({2'000, 1 << 30, 1 << 30})},
-          .coordinator = {.uses_batches =
-                              has_many_programs(seed) ? std::optional(true) : std::nullopt}};
+  SimulatedClusterOptions options{
+      .seed = seed,
+      .storage_count = draw({1, 3, 3, 3, 3, 3, 5, 5}),
+      .coordinator_count = draw({1, 2, 2, 3}),
+      .worker_count = draw({1, 2, 3, 4, 5}),
+      .first_pool_worker_index = has_pool(seed) ? 1 : SIZE_MAX,
+      .worker = {.slot_count = draw({1, 1, 2}),
+                 .max_chunk_interval_ms = draw({1'000, 8'000}),
+                 .max_spool_bytes = draw({2'000, 1 << 30, 1 << 30})},
+      .coordinator = {.uses_batches =
+                          has_many_programs(seed) ? std::optional(true) : std::nullopt}};
+  if (changes_groups(seed)) {
+    options.storage_group_count = draw({1, 2, 3, 3});
+    options.coordinator.min_spread_record_count = draw({0, 0, 0, 30, 1'000'000});
+  }
+  return options;
 }
 
 class Scenario {
@@ -45,6 +58,7 @@ class Scenario {
       : prints_log_(prints_log),
         has_many_programs_(has_many_programs(options.seed)),
         has_pool_(has_pool(options.seed)),
+        changes_groups_(changes_groups(options.seed)),
         ledger_(options.storage_count),
         cluster_(add_test_doubles(options)) {
     set_log_handler(std::bind_front(&Scenario::handle_log_event, this));
@@ -57,13 +71,14 @@ class Scenario {
                                  {"coordinator_count", cluster_.coordinator_names.size()},
                                  {"worker_count", cluster_.worker_names.size()}});
     Workload workload(cluster_, ledger_, has_many_programs_);
-    FaultInjector faults(cluster_);
+    FaultInjector faults(cluster_, changes_groups_);
     if (has_pool_) faults.enable_worker_turnover();
     workload.send_requests(simulation.draw_integer(20'000, 60'000));
     faults.stop_faults();
     const std::map<std::string, std::string> spooled_chunks = list_spooled_chunks();
     simulation.run_for(kRecoveryTimeoutMs);
     check_spooled_chunks_are_stored(spooled_chunks, workload.list_retained_run_ids());
+    if (changes_groups_) stop_drained_groups();
     workload.finish_runs();
     check_replicas_are_repaired(workload.list_retained_run_ids());
     return fmt::format("{} faults, {} chunks, {} answers, {} s, digest {:016x}",
@@ -119,16 +134,43 @@ class Scenario {
       expected_ids.merge(std::set(ledger_.get_acknowledged_chunk_ids(run_id)));
     }
     cluster_.simulation.run_for(2 * StorageNodeOptions().repair_interval_ms);
-    for (const std::string& name : cluster_.storage_names) {
-      const auto stored_ids = get_recording_disk(cluster_, name).list_synced_chunk_ids();
-      check_promise("P1", std::ranges::includes(stored_ids, expected_ids),
-                    "{} lacks an acknowledged chunk after repair", name);
+    for (uint32_t number = 0; number < cluster_.storage_groups.size(); ++number) {
+      if (drained_numbers_.contains(number)) continue;
+      std::map<std::string, size_t> copy_counts;
+      for (const std::string& name : cluster_.storage_groups[number]) {
+        for (const std::string& id : get_recording_disk(cluster_, name).list_synced_chunk_ids()) {
+          if (++copy_counts[id] == cluster_.storage_names.size()) expected_ids.erase(id);
+        }
+      }
+    }
+    check_promise("P1", expected_ids.empty(),
+                  "{} acknowledged chunks are not on all nodes of a group after repair",
+                  expected_ids.size());
+  }
+
+  // Nothing may need them afterwards.
+  void stop_drained_groups() {
+    const StorageMap map = cluster_.get_cluster_status().storage_map;
+    check_promise("liveness", map.groups.size() + 1 == cluster_.storage_groups.size(),
+                  "a storage group has not joined");
+    for (const StorageGroup& group : map.groups) {
+      if (group.state == GroupState::kActive) continue;
+      check_promise("liveness", group.state == GroupState::kErased,
+                    "the drain of group {} has not ended", group.number);
+      drained_numbers_.insert(group.number);
+      for (const std::string& name : group.list_node_names()) {
+        check_promise("deletion", cluster_.get_storage_node(name).get_status().object_count == 0,
+                      "the drained node {} has objects", name);
+        cluster_.crash_node(name);
+      }
     }
   }
 
   const bool prints_log_;
   const bool has_many_programs_;
   const bool has_pool_;
+  const bool changes_groups_;
+  std::set<uint32_t> drained_numbers_;
   uint64_t log_digest_ = 0;
   LedgerHistory ledger_;
   SimulatedCluster cluster_;

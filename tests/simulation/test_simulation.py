@@ -34,6 +34,11 @@ def test_seeds_with_a_pool_keep_the_promises(tmp_path, first_seed):
     assert len(run_simulator(tmp_path, first_seed, first_seed + 11)) == 12
 
 
+@pytest.mark.parametrize("first_seed", [10_000_001, 10_000_026, 10_000_051, 10_500_001])
+def test_seeds_with_storage_groups_keep_the_promises(tmp_path, first_seed):
+    assert len(run_simulator(tmp_path, first_seed, first_seed + 24)) == 25
+
+
 def test_formerly_failing_seeds_keep_the_promises(tmp_path):
     for seed in (1111, 3017, 6259, 7375, 7528, 8329, 8762, 1_000_058, 1_000_196):
         assert "passed" in run_simulator(tmp_path, seed, seed)[-1]

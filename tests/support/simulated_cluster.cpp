@@ -1,5 +1,7 @@
 #include "support/simulated_cluster.h"
 
+#include <algorithm>
+
 #include "base/hash.h"
 
 namespace heddle {
@@ -31,7 +33,20 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
     for (const std::string& name : *names) start_node(name);
   }
   start_node("client");
+  while (storage_groups.size() < options_.storage_group_count) add_storage_group();
   simulation.run_for(1'000);
+}
+
+void SimulatedCluster::add_storage_group() {
+  const size_t first_index = storage_groups.size() * options_.storage_count;
+  std::vector<std::string> names = make_node_names("storage", first_index + options_.storage_count);
+  names.erase(names.begin(), names.begin() + static_cast<ptrdiff_t>(first_index));
+  std::ranges::sort(names);
+  for (const std::string& name : storage_groups.emplace_back(names)) start_node(name);
+}
+
+uint32_t SimulatedCluster::get_group_number(const std::string& storage_name) const {
+  return std::stoul(storage_name.substr(storage_name.find('-') + 1)) / options_.storage_count;
 }
 
 void SimulatedCluster::start_node(const std::string& node_name) {
@@ -41,8 +56,15 @@ void SimulatedCluster::start_node(const std::string& node_name) {
   SimulatedNode& node = *process.node;
   if (node_name.starts_with("storage-")) {
     const auto& disk = disks_.emplace(node_name, options_.make_disk(node_name)).first->second;
-    process.storage = std::make_unique<StorageNode>(node, node, disk,
-                                                    StorageNodeOptions{node_name, storage_names});
+    StorageGroup group{get_group_number(node_name)};
+    const std::vector<std::string>& names = storage_groups.at(group.number);
+    process.storage = std::make_unique<StorageNode>(
+        node, node, disk, StorageNodeOptions{node_name, names, group.number});
+    if (group.number == kFirstGroupNumber) return;
+    for (const std::string& name : names) group.addresses[name] = name + ":1";
+    process.announcer = std::make_unique<GroupAnnouncer>(
+        node, node, coordinator_names, group, node_name,
+        std::bind_front(&StorageNode::is_caught_up, process.storage.get()));
   } else if (node_name.starts_with("coordinator-")) {
     process.metadata = options_.make_metadata_store
                            ? options_.make_metadata_store(simulation, node_name, node, database_)
@@ -123,6 +145,13 @@ void SimulatedCluster::cancel_run(const std::string& run_id) {
 
 void SimulatedCluster::resume_run(const std::string& run_id, const ResumeOptions& options) {
   simulation.await_result(std::bind_front(&Client::resume_run, &get_client(), run_id, options))
+      .get_value();
+}
+
+void SimulatedCluster::drain_storage_group(uint32_t group_number) {
+  simulation
+      .await_result(
+          std::bind_front(&Client::drain_storage_group, &get_client(), group_number, nullptr))
       .get_value();
 }
 

@@ -48,7 +48,11 @@ std::optional<size_t> find_reusable_program(const BaselineCopy& copy, const Prog
 void copy_reusable_chunks(const BaselineCopy& copy, size_t old_index, uint32_t program_index,
                           const Callback<>& on_done) {
   const auto on_chunk_set = [=](Result<std::string> bytes) {
-    ChunkCopy chunks{copy.baseline->run.run_id, {}, copy.run->run_id, program_index};
+    ChunkCopy chunks{copy.baseline->run.run_id,
+                     {},
+                     copy.run->run_id,
+                     program_index,
+                     copy.baseline->run.storage_groups};
     const Result<> decoded = capture_result([&] {
       for (const ChunkExtent& extent : ChunkSet(std::move(bytes.get_value())).get_extents()) {
         chunks.chunk_sizes.emplace_back(extent.id, extent.size_bytes);
@@ -59,11 +63,12 @@ void copy_reusable_chunks(const BaselineCopy& copy, size_t old_index, uint32_t p
       }
     });
     if (!decoded.is_ok()) return on_done(decoded);
-    copy.ledger.copy_chunks(chunks, chain_callback(on_done, [=](std::monostate) {
-                              copy.run->programs[program_index].reused_from =
-                                  copy.baseline->run.run_id;
-                              on_done(std::monostate());
-                            }));
+    copy.ledger.copy_chunks(
+        chunks, chain_callback<GroupNumbers>(on_done, [=](const GroupNumbers& numbers) {
+          copy.run->storage_groups = merge_group_numbers(copy.run->storage_groups, numbers);
+          copy.run->programs[program_index].reused_from = copy.baseline->run.run_id;
+          on_done(std::monostate());
+        }));
   };
   fetch_chunk_set(copy.ledger, copy.baseline->result.chunk_set_ids.at(old_index), on_chunk_set);
 }

@@ -36,6 +36,7 @@ void check_chunk_authors(ClusterConnection& connection, const RunInfo& run,
   if (unseen_names->empty()) return on_done(std::monostate());
   const auto verifier = connection.verifiers.emplace(connection.verifiers.end(), connection.ledger,
                                                      run.run_id, list_tree_limits(run));
+  verifier->set_storage_groups(run.storage_groups);
   verifier->set_observer({.on_chunk = [unseen_names](const ChunkSummary& summary) {
     unseen_names->erase(summary.header.statistics.timing.worker_name);
   }});

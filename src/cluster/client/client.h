@@ -108,6 +108,11 @@ class Client {
   // With `is_draining`, succeeds once the worker holds no work and no unacknowledged chunk. The
   // worker gets no work, also after a restart, until a call without `is_draining`.
   void drain_worker(const std::string& worker_name, bool is_draining, Callback<> on_done);
+  // Starts to move the group's data to the other groups, and succeeds once it is deleted there. The
+  // drain goes on without this client. `on_progress` may be empty; it gets the status each second.
+  void drain_storage_group(uint32_t group_number,
+                           std::function<void(const ClusterStatus&)> on_progress,
+                           const Callback<>& on_done);
 
  private:
   std::unique_ptr<ClusterConnection> connection_;

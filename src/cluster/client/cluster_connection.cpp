@@ -87,12 +87,19 @@ void ClusterConnection::schedule_hedged_attempt(const std::weak_ptr<Call>& weak_
   });
 }
 
+Result<RunInfo> ClusterConnection::accept_run_response(Result<v1::GetRunResponse>& response) {
+  return capture_result<RunInfo>([&] {
+    ledger.update_storage_map(decode_storage_map(response.get_value().storage_map()));
+    return decode_run(response.get_value().run());
+  });
+}
+
 void ClusterConnection::query_run_record(const std::string& run_id, Callback<RunInfo> on_run) {
   v1::GetRunRequest request;
   request.set_run_id(run_id);
   call_coordinator(
-      kGetRunMethod, request, [on_run = std::move(on_run)](Result<v1::GetRunResponse> response) {
-        on_run(capture_result<RunInfo>([&] { return decode_run(response.get_value().run()); }));
+      kGetRunMethod, request, [this, on_run = std::move(on_run)](Result<v1::GetRunResponse> response) {
+ on_run(accept_run_response(response));
       });
 }
 
@@ -104,7 +111,7 @@ void ClusterConnection::query_run(const std::string& run_id, int64_t max_wait_ms
   request.set_include_live_result(include_live_result);
   const auto on_response = [this,
                             on_report = std::move(on_report)](Result<v1::GetRunResponse> response) {
-    auto record = capture_result<RunInfo>([&] { return decode_run(response.get_value().run()); });
+    auto record = accept_run_response(response);
     if (!record.is_ok()) return on_report(record.get_error());
     // The callback is copied, and a live result can have 100,000 programs.
     const auto shared_response =

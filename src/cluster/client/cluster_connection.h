@@ -7,6 +7,7 @@
 #include "cluster/client/client.h"
 #include "cluster/run/control_protocol.h"
 #include "cluster/run/program_list.h"
+#include "cluster/run/storage_discovery.h"
 
 namespace heddle {
 
@@ -21,7 +22,9 @@ class ClusterConnection {
   ClusterConnection(EventLoop& loop, Transport& transport, ClientOptions client_options)
       : options(std::move(client_options)),
         transport(transport),
-        ledger(loop, transport, {options.storage_node_names, options.timeout_ms}),
+        ledger(loop, transport,
+               {options.storage_node_names, options.timeout_ms,
+                make_storage_map_reader(transport, options.coordinator_names)}),
         program_copies(loop, kMaxConcurrentProgramCopies),
         scope(loop) {}
 
@@ -88,6 +91,8 @@ class ClusterConnection {
     bool is_finished = false;
   };
 
+  // Returns the run, and gives the storage map to the ledger.
+  Result<RunInfo> accept_run_response(Result<v1::GetRunResponse>& response);
   void send_attempt(const std::shared_ptr<Call>& call);
   // Also asks the coordinator `offset` after the current one if those before it are slow, as paused
   // or lost hosts are.

@@ -20,6 +20,10 @@ struct NodeSurvey {
   void add_response(size_t coordinator_index, const v1::GetNodesResponse& response) {
     status.coordinators[coordinator_index] =
         decode_fields<CoordinatorStatus>(response.coordinator());
+    if (StorageMap map = decode_storage_map(response.storage_map());
+        map.version > status.storage_map.version) {
+      status.storage_map = std::move(map);
+    }
     for (const WorkerStatus& worker :
          decode_fields<std::vector<WorkerStatus>>(response.workers())) {
       WorkerStatus& known = workers_by_name.emplace(worker.node_name, worker).first->second;
@@ -58,15 +62,25 @@ void wait_until_drained(Client& client, const TaskScope& scope, const std::strin
 void Client::get_cluster_status(Callback<ClusterStatus> on_status) {
   const std::vector<std::string>& names = connection_->options.coordinator_names;
   const auto survey = std::make_shared<NodeSurvey>();
-  const Callback<> on_answer =
-      join_callbacks(names.size() + 1, [survey, on_status](const Result<>&) {
+  const Callback<> on_answer = join_callbacks(
+      names.size() + 1, [this, survey, on_status,
+                         version = connection_->ledger.get_storage_map().version](const Result<>&) {
         for (auto& [name, worker] : survey->workers_by_name)
           survey->status.workers.push_back(std::move(worker));
         // Numbered names sort numerically.
         std::ranges::stable_sort(survey->status.workers, {}, [](const WorkerStatus& worker) {
           return worker.node_name.size();
         });
-        on_status(std::move(survey->status));
+        LedgerClient& ledger = connection_->ledger;
+        ledger.update_storage_map(survey->status.storage_map);
+        survey->status.storage_map = ledger.get_storage_map();
+        if (ledger.get_storage_map().version == version)
+          return on_status(std::move(survey->status));
+        ledger.get_storage_status(
+            [survey, on_status](Result<std::vector<StorageStatus>> storage_nodes) {
+              survey->status.storage_nodes = std::move(storage_nodes.get_value());
+              on_status(std::move(survey->status));
+            });
       });
 
   connection_->ledger.get_storage_status([=](Result<std::vector<StorageStatus>> storage_nodes) {

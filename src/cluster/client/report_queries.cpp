@@ -130,6 +130,7 @@ class ResultQuery : public std::enable_shared_from_this<ResultQuery> {
     verifier_ = connection_.verifiers.emplace(connection_.verifiers.end(), connection_.ledger,
                                               run_id_, list_tree_limits(report_->run));
     (*verifier_)->exclude_workers(report_->run.excluded_workers);
+    (*verifier_)->set_storage_groups(report_->run.storage_groups);
     return **verifier_;
   }
 
@@ -168,8 +169,15 @@ class ResultQuery : public std::enable_shared_from_this<ResultQuery> {
     report_ = std::move(report);
     if (kind_ == QueryKind::kStatus && !report_->omits_bugs) return confirm_live_status();
     create_verifier().refresh_chunks(bind_step<bool>([this](bool is_current) {
-      if (!is_current) return finish_query(make_catch_up_error());
-      query_run(0, false, &ResultQuery::use_live_result);
+      if (is_current) return query_run(0, false, &ResultQuery::use_live_result);
+      // A drain may be about to record where a group's chunks have moved.
+      const std::string fault = (*verifier_)->get_group_fault();
+      if (fault.empty() ||
+          connection_.scope.get_time_ms() - start_time_ms_ >= connection_.options.timeout_ms) {
+        return finish_query(make_catch_up_error(fault));
+      }
+      connection_.scope.post_task(kProgressIntervalMs,
+                                  [self = shared_from_this()] { self->read_result(); });
     }));
   }
 
@@ -211,6 +219,7 @@ class ResultQuery : public std::enable_shared_from_this<ResultQuery> {
   const QueryKind kind_;
   const Callback<RunReport> on_report_;
   ListingRequest listing_;
+  const int64_t start_time_ms_ = connection_.scope.get_time_ms();
   std::optional<int64_t> seal_deadline_ms_;
   std::optional<RunReport> report_;
   std::optional<std::list<RunVerifier>::iterator> verifier_;

@@ -3,7 +3,8 @@ heddle_add_component(coordinator
           coordinator.cpp demand_monitor.cpp estimate_requests.cpp housekeeper.cpp membership.cpp placement.cpp
           program_queue.cpp program_state.cpp program_survey.cpp progress.cpp range_planner.cpp
           retry_policy.cpp run_planner.cpp run_service.cpp run_survey.cpp scheduler.cpp
-          slot_assigner.cpp stall_monitor.cpp subtree_selector.cpp upload_collector.cpp
+          slot_assigner.cpp stall_monitor.cpp storage_manager.cpp
+          subtree_selector.cpp upload_collector.cpp
           work_estimator.cpp worker_availability.cpp worker_registry.cpp
           investigation.cpp result_checker.cpp
   LIBRARIES heddle_explorer heddle_ledger heddle_proto heddle_run heddle_verifier)

@@ -24,9 +24,10 @@ RunSeal summarize_result(const SealedResult& sealed) {
 }
 
 // A run that explores outlasts an outage, so only a permanent error of a refresh counts for it.
-std::optional<Error> find_seal_error(Result<bool> is_current, bool is_stopping) {
+std::optional<Error> find_seal_error(Result<bool> is_current, const std::string& group_fault,
+                                     bool is_stopping) {
   if (is_current.is_ok() && is_current.get_value()) return std::nullopt;
-  Error error = is_current.is_ok() ? make_catch_up_error() : is_current.get_error();
+  Error error = is_current.is_ok() ? make_catch_up_error(group_fault) : is_current.get_error();
   if (!is_stopping && error.get_code() != ErrorCode::kCorruptData) return std::nullopt;
   return error;
 }
@@ -71,6 +72,8 @@ void ActiveRun::update_info(const RunInfo& info) {
   info_.stop_reason = info.stop_reason;
   info_.seal = info.seal;
   info_.faulty_workers = info.faulty_workers;
+  info_.storage_groups = info.storage_groups;
+  if (verifier_) verifier_->set_storage_groups(info_.storage_groups);
   if (info.phase == RunPhase::kStopping && !stop_time_ms_) stop_time_ms_ = scope_.get_time_ms();
   if (stop_time_ms_) context_.ledger.set_reserve_access(info_.run_id, true);
 }
@@ -157,6 +160,7 @@ void ActiveRun::load_and_refresh(const Callback<bool>& on_done) {
                            verifier_.emplace(context_.ledger, run.run_id, list_tree_limits(run));
                            verifier_->exclude_workers(run.excluded_workers);
                            verifier_->set_observer(checker_.make_observer());
+                           verifier_->set_storage_groups(info_.storage_groups);
                            specs_ = std::move(run.programs);
                            stored_counts_.resize(specs_.size());
                            programs_.reserve(specs_.size());
@@ -176,7 +180,8 @@ void ActiveRun::start_refresh() {
   confirming_indexes_.merge(std::exchange(claiming_indexes_, {}));
   load_and_refresh([this, callbacks =
                               std::exchange(next_refresh_callbacks_, {})](Result<bool> is_current) {
-    record_attempt(refresh_failures_, find_seal_error(is_current, stop_time_ms_.has_value()));
+    record_attempt(refresh_failures_,
+                   find_seal_error(is_current, get_group_fault(), stop_time_ms_.has_value()));
     if (is_refresh_failing_) refresh_failure_time_ms_ = scope_.get_time_ms();
     is_refresh_failing_ = !is_current.is_ok();
     if (is_current.is_ok()) {
@@ -230,7 +235,7 @@ void ActiveRun::record_throughput() {
 
 void ActiveRun::build_live_result(Callback<RunResult> on_result) {
   refresh_ledger(chain_callback<bool>(on_result, [this, on_result](bool is_current) {
-    if (!is_current) return on_result(make_catch_up_error());
+    if (!is_current) return on_result(make_catch_up_error(get_group_fault()));
     verifier_->build_live_result(on_result);
   }));
 }
@@ -315,16 +320,19 @@ void ActiveRun::seal_run() {
   verifier_->mark_finished(std::move(finished_indexes));
   const Callback<> on_error = std::bind_front(&ActiveRun::finish_transition, this);
   const bool was_stopping = stop_time_ms_.has_value();
+  const GroupNumbers read_groups = info_.storage_groups;
   context_.ledger.set_reserve_access(info_.run_id, true);
   refresh_ledger(chain_callback<bool>(on_error, [=, this](bool is_current) {
     // A complete report, too, depends on an absence: that of a conflicting record.
-    if (!is_current) return on_error(make_catch_up_error());
+    if (!is_current) return on_error(make_catch_up_error(get_group_fault()));
     verifier_->prepare_seal(chain_callback<SealedResult>(
-        on_error, [=, this](const SealedResult& sealed) { commit_seal(sealed, was_stopping); }));
+        on_error,
+        [=, this](const SealedResult& sealed) { commit_seal(sealed, read_groups, was_stopping); }));
   }));
 }
 
-void ActiveRun::commit_seal(const SealedResult& sealed, bool was_stopping) {
+void ActiveRun::commit_seal(const SealedResult& sealed, const GroupNumbers& read_groups,
+                            bool was_stopping) {
   RunSeal seal = summarize_result(sealed);
   // While the run explores, a reader may count a chunk that this seal lacks.
   if (!was_stopping && !seal.is_complete) return stop_run(StopReason::kNone);
@@ -334,7 +342,9 @@ void ActiveRun::commit_seal(const SealedResult& sealed, bool was_stopping) {
                              {"generation", info_.generation},
                              {"is_complete", seal.is_complete},
                              {"schedule_count", seal.schedule_count}});
-  change_run([seal, throughput = info_.throughput](RunInfo& run) {
+  change_run([seal, read_groups, throughput = info_.throughput](RunInfo& run) {
+    // A group that was added meanwhile may have a conflicting record. The next round reads it.
+    if (run.storage_groups != read_groups) return;
     run.phase = RunPhase::kSealed;
     run.seal = seal;
     if (seal.is_complete) run.stop_reason = StopReason::kNone;

@@ -61,6 +61,8 @@ class ActiveRun {
   // The time since the last failed refresh.
   int64_t get_storage_uptime_ms() const;
 
+  // As in RunVerifier.
+  std::string get_group_fault() const { return verifier_ ? verifier_->get_group_fault() : ""; }
   // Why the run cannot end, if repeated attempts have failed.
   std::optional<Error> get_seal_error() const;
 
@@ -102,7 +104,7 @@ class ActiveRun {
   void stop_run(StopReason reason);
   void publish_stopping_status();
   void seal_run();
-  void commit_seal(const SealedResult& sealed, bool was_stopping);
+  void commit_seal(const SealedResult& sealed, const GroupNumbers& read_groups, bool was_stopping);
   void change_run(const std::function<void(RunInfo&)>& change);
   void finish_transition(const Result<>& result);
 

@@ -43,7 +43,9 @@ void Catalog::apply_value(const std::string& key, const std::string& value) {
   keys_.insert(key);
   const std::string& content = (entries_[key] = decode_catalog_entry(value)).content();
   const std::string name = key.substr(key.find('/') + 1);
-  if (key.starts_with(kDrainKeyPrefix)) {
+  if (key == kStorageMapKey) {
+    ledger_.update_storage_map(decode_storage_map(content));
+  } else if (key.starts_with(kDrainKeyPrefix)) {
     drained_workers_.erase(name);
     if (content.empty()) return;
     drained_workers_[name] =
@@ -138,6 +140,25 @@ void Catalog::update_run(const std::string& run_id, RunMutator mutate, const Cal
   update_entry(kRunKeyPrefix + run_id, make_entry_mutator(run_id, std::move(mutate)), on_done);
 }
 
+Catalog::EntryMutator Catalog::make_map_mutator(MapMutator mutate) {
+  return [mutate = std::move(mutate)](v1::CatalogEntry& entry) {
+    StorageMap map = decode_storage_map(entry.content());
+    if (!mutate(map)) return false;
+    ++map.version;
+    entry.set_content(encode_storage_map(map));
+    return true;
+  };
+}
+
+void Catalog::update_storage_map(MapMutator mutate, const Callback<>& on_done) {
+  update_entry(kStorageMapKey, make_map_mutator(std::move(mutate)), on_done);
+}
+
+void Catalog::change_storage_map(const v1::ChangeId& change_id, MapMutator mutate,
+                                 const Callback<v1::ChangeOutcome>& on_outcome) {
+  decide_change(kStorageMapKey, change_id, make_map_mutator(std::move(mutate)), on_outcome);
+}
+
 void Catalog::revoke_run_id(const std::string& run_id, const Callback<>& on_done) {
   const std::string key = kRunKeyPrefix + run_id;
   update_entry(
@@ -202,7 +223,8 @@ void Catalog::read_change_count(const v1::CountChangesRequest& request,
                                 const Callback<v1::CountChangesResponse>& respond) {
   refresh_copy(chain_callback(respond, [=, this](std::monostate) {
     respond(capture_result<v1::CountChangesResponse>([&] {
-      const std::string key = request.has_run_id()
+      const std::string key = request.is_storage_map() ? kStorageMapKey
+                              : request.has_run_id()
                                   ? kRunKeyPrefix + get_run(request.run_id()).run_id
                                   : kDrainKeyPrefix + request.worker_name();
       v1::CountChangesResponse response;

@@ -18,6 +18,7 @@ inline const std::string kRunKeyPrefix = "runs/";
 inline const std::string kDrainKeyPrefix = "drained/";
 // Marks the results of a run that an earlier release lost together with its metadata store.
 inline const std::string kLostRunKeyPrefix = "lost/";
+inline const std::string kStorageMapKey = "storage_map";
 
 struct CatalogHandlers {
   EventLoop::Task on_change;  // The copy has changed.
@@ -28,6 +29,7 @@ class Catalog {
  public:
   // Changes `run` and returns true, or returns false to leave it. It may throw, and run repeatedly.
   using RunMutator = std::function<bool(RunInfo& run)>;
+  using MapMutator = std::function<bool(StorageMap& map)>;
 
   Catalog(LedgerClient& ledger, MetadataStore& metadata, CatalogHandlers handlers);
 
@@ -59,6 +61,8 @@ class Catalog {
   void revoke_run_id(const std::string& run_id, const Callback<>& on_done);
   void drain_faulty_worker(const std::string& worker_name, const std::string& run_id,
                            const Callback<>& on_done);
+  // The copy of the storage map is that of the ledger client.
+  void update_storage_map(MapMutator mutate, const Callback<>& on_done);
   // As in CatalogClient. It changes no value.
   void rewrite_copied_values(const Callback<>& on_done) { client_.rewrite_copied_values(on_done); }
 
@@ -70,6 +74,8 @@ class Catalog {
                   const Callback<v1::ChangeOutcome>& on_outcome);
   void drain_worker(const v1::DrainWorkerRequest& request, EventLoop::Task check_change,
                     const Callback<v1::ChangeOutcome>& on_outcome);
+  void change_storage_map(const v1::ChangeId& change_id, MapMutator mutate,
+                          const Callback<v1::ChangeOutcome>& on_outcome);
   // Fails with kNotFound for an unknown run.
   void read_change_count(const v1::CountChangesRequest& request,
                          const Callback<v1::CountChangesResponse>& respond);
@@ -85,6 +91,7 @@ class Catalog {
   void apply_value(const std::string& key, const std::string& value);
   const v1::CatalogEntry& get_entry(const std::string& key) const;
   EntryMutator make_entry_mutator(const std::string& run_id, RunMutator mutate) const;
+  static EntryMutator make_map_mutator(MapMutator mutate);
   void update_entry(const std::string& key, EntryMutator mutate, const Callback<>& on_done);
   void decide_change(const std::string& key, const v1::ChangeId& change_id, EntryMutator mutate,
                      const Callback<v1::ChangeOutcome>& on_outcome);

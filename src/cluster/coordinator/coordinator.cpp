@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "cluster/coordinator/demand_monitor.h"
 #include "cluster/coordinator/run_service.h"
+#include "cluster/coordinator/storage_manager.h"
 #include "search/schedule/binary_codec.h"
 
 namespace heddle {
@@ -17,7 +18,8 @@ class Coordinator::Service {
       : loop_(loop),
         options_(std::move(options)),
         ledger_(loop, transport,
-                {options_.storage_node_names, kTuning.lifecycle.ledger_timeout_ms}),
+                {options_.storage_node_names, kTuning.lifecycle.ledger_timeout_ms,
+                 std::bind_front(&Service::read_storage_map, this)}),
         catalog_(ledger_, metadata,
                  {[this] { handle_catalog_change(); },
                   [this, &transport] { announce_catalog_change(transport); }}),
@@ -26,9 +28,10 @@ class Coordinator::Service {
         housekeeper_(ledger_, catalog_, membership_, options_.retention),
         scheduler_(loop, options_, catalog_, membership_, workers_, runs_),
         stall_monitor_(ledger_, membership_, workers_, runs_),
-        run_service_(
-            loop, transport,
-            {catalog_, runs_, scheduler_, stall_monitor_, housekeeper_, options_.check_storage}) {
+        storage_manager_(transport, {options_, ledger_, catalog_, membership_, runs_}),
+        run_service_(loop, transport,
+                     {ledger_, catalog_, runs_, scheduler_, stall_monitor_, housekeeper_,
+                      options_.check_storage}) {
     serve_control_method(transport, kHeartbeatMethod,
                          std::bind_front(&Service::handle_heartbeat, this));
     serve_control_method(transport, kGetNodesMethod, std::bind_front(&Service::get_nodes, this));
@@ -64,6 +67,11 @@ class Coordinator::Service {
   }
 
  private:
+  void read_storage_map(const Callback<StorageMap>& on_map) {
+    catalog_.refresh_copy(chain_callback(
+        on_map, [this, on_map](std::monostate) { on_map(ledger_.get_storage_map()); }));
+  }
+
   void handle_catalog_change() {
     std::erase_if(runs_, [&](const auto& entry) {
       const RunInfo* run = catalog_.find_run(entry.first);
@@ -79,6 +87,7 @@ class Coordinator::Service {
       if (!run) run = std::make_unique<ActiveRun>(context, info, !catalog_.is_rebuilt());
       run->update_info(info);
     }
+    storage_manager_.update_placement();
     run_service_.answer_finished_queries();
     scheduler_.request_round();
   }
@@ -96,6 +105,7 @@ class Coordinator::Service {
 
   void handle_heartbeat(v1::HeartbeatRequest request, Callback<v1::HeartbeatResponse> respond) {
     heartbeat_counter_.add_value();
+    respond = storage_manager_.add_placement(request, std::move(respond));
     const bool needs_round =
         !request.is_renewal() &&
         (scheduler_.has_spare_slot() || std::ranges::any_of(request.slots(), is_spare_slot));
@@ -134,6 +144,7 @@ class Coordinator::Service {
     v1::GetNodesResponse response;
     response.set_coordinator(encode_fields(get_status()));
     response.set_workers(encode_fields(workers));
+    response.set_storage_map(encode_storage_map(ledger_.get_storage_map()));
     respond(std::move(response));
   }
 
@@ -163,6 +174,7 @@ class Coordinator::Service {
   ActiveRunMap runs_;
   Scheduler scheduler_;
   StallMonitor stall_monitor_;
+  StorageManager storage_manager_;
   RunService run_service_;
   DemandMonitor demand_monitor_{loop_, runs_};
   Counter heartbeat_counter_{"heddle_coordinator_heartbeats_total", "Heartbeats received."};

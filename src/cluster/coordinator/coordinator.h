@@ -22,12 +22,13 @@ struct RetentionPolicy {
 
 struct CoordinatorOptions {
   std::string node_name;
-  std::vector<std::string> coordinator_names;  // All of them.
-  std::vector<std::string> storage_node_names;
-  std::vector<std::string> worker_names;  // The configured ones. Others may join too.
+  std::vector<std::string> coordinator_names;   // All of them.
+  std::vector<std::string> storage_node_names;  // The first storage group.
+  std::vector<std::string> worker_names;        // The configured ones. Others may join too.
   RetentionPolicy retention;
   int64_t membership_ttl_ms = 3'000;  // Of the metadata lease; it bounds the failover time.
   int64_t lease_timeout_ms = 5'000;   // The ranges of a worker that is silent this long expire.
+  uint64_t min_spread_record_count = 100'000;  // A run of this size uses every storage group.
   // For tests: if set, it decides whether runs use batches, whatever their sizes.
   std::optional<bool> uses_batches;
   bool runs_checks = true;  // Tests that count the executors of slots turn it off.

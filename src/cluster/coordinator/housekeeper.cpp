@@ -103,6 +103,7 @@ void Housekeeper::audit_run(const RunInfo& run, const Callback<>& on_done) {
   };
   audit_verifier_ = std::make_unique<RunVerifier>(ledger_, run.run_id, list_tree_limits(run));
   audit_verifier_->exclude_workers(run.excluded_workers);
+  audit_verifier_->set_storage_groups(run.storage_groups);
   audit_verifier_->refresh_chunks(chain_callback<bool>(
       on_done, [=, this, sealed_count = run.seal.chunk_count](bool is_current) {
         if (!is_current) return on_done(make_catch_up_error());
@@ -133,10 +134,21 @@ void Housekeeper::delete_expired_run(const RunInfo& expired_run) {
 // The report of an upload is lost if its worker or the coordinators crash in time.
 void Housekeeper::find_unreported_uploads(const std::vector<StorageStatus>& storage_nodes) {
   auto previous_counts = std::exchange(late_copy_counts_, {});
+  std::map<std::string, std::map<uint32_t, uint64_t>> max_counts;  // By run and group.
   for (const StorageStatus& node : storage_nodes) {
     for (const auto& [run_id, chunk_count] : node.chunk_counts_by_run) {
+      uint64_t& max_count = max_counts[run_id][node.group_number];
+      max_count = std::max(max_count, chunk_count);
+    }
+  }
+  for (const StorageStatus& node : storage_nodes) {
+    for (const auto& [run_id, chunk_count] : node.chunk_counts_by_run) {
+      uint64_t total_count = 0;
+      for (const auto& [number, max_count] : max_counts[run_id]) {
+        total_count += number == node.group_number ? chunk_count : max_count;
+      }
       const RunInfo* run = catalog_.find_run(run_id);
-      if (run != nullptr && run->is_sealed() && chunk_count > run->seal.chunk_count) {
+      if (run != nullptr && run->is_sealed() && total_count > run->seal.chunk_count) {
         late_copy_counts_[run_id] += chunk_count;
       }
     }
@@ -193,6 +205,7 @@ std::vector<std::string> Housekeeper::list_expired_runs() const {
 }
 
 bool Housekeeper::exceeds_disk_limit(const StorageStatus& node) const {
+  if (node.group_state != GroupState::kActive) return false;
   uint64_t upload_bytes = 0;  // An upload that may be abandoned must not displace a run.
   for (const auto& [run_id, size_bytes] : node.bytes_by_run) {
     // A node that has not yet received a deletion holds more than it will keep.
@@ -222,7 +235,7 @@ void Housekeeper::enforce_disk_limit() {
       if (std::abs(age_ms) >= kReportGracePeriodMs) delete_expired_run(*runs.back());
     });
   };
-  ledger_.get_storage_status(on_status, retention_.max_stored_bytes);
+  ledger_.get_storage_status(on_status, {retention_.max_stored_bytes});
 }
 
 bool Housekeeper::record_disk_usage(const std::vector<StorageStatus>& storage_nodes) {

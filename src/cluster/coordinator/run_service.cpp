@@ -45,12 +45,6 @@ void set_live_result(RunResult result, v1::GetRunResponse& response) {
   }
 }
 
-v1::GetRunResponse make_run_response(const RunInfo& run) {
-  v1::GetRunResponse response;
-  response.set_run(encode_run(run));
-  return response;
-}
-
 // A lower limit would drop explored schedules, and their bugs, from the report.
 void raise_limits(const v1::ChangeRunRequest& request, RunInfo& run) {
   const auto check_limit = [&](const std::string& name, std::string_view option,
@@ -128,6 +122,13 @@ RunService::RunService(EventLoop& loop, Transport& transport, RunServiceContext 
   serve_control_method(transport, kGetRunMethod, std::bind_front(&RunService::get_run, this));
 }
 
+v1::GetRunResponse RunService::make_run_response(const RunInfo& run) const {
+  v1::GetRunResponse response;
+  response.set_run(encode_run(run));
+  response.set_storage_map(encode_storage_map(context_.ledger.get_storage_map()));
+  return response;
+}
+
 void RunService::check_active_run_limit(const std::string& run_id) const {
   if (context_.runs.size() < kMaxActiveRunCount || context_.runs.contains(run_id)) return;
   throw Error(
@@ -142,6 +143,7 @@ void RunService::submit_run(const v1::SubmitRunRequest& request,
   RunInfo run{submitted.run_id, submitted.options, std::move(submitted.programs),
               submitted.semantics_version};
   run.program_list = std::move(submitted.program_list);
+  run.storage_groups = std::move(submitted.storage_groups);
   run.submit_unix_time_ms = run.start_unix_time_ms = scope_.get_loop().get_unix_time_ms();
   log_info("run submitted", {{"run", run.run_id}, {"program_count", count_programs(run)}});
   const auto check_submission = [this, run] {

@@ -8,6 +8,7 @@
 namespace heddle {
 
 struct RunServiceContext {
+  const LedgerClient& ledger;
   Catalog& catalog;
   const ActiveRunMap& runs;
   const Scheduler& scheduler;
@@ -56,6 +57,7 @@ class RunService {
   void change_executable_run(const v1::ChangeRunRequest& request, const Catalog::RunMutator& mutate,
                              void (*check_other_run)(const RunInfo&),
                              const Callback<v1::ChangeOutcome>& respond);
+  v1::GetRunResponse make_run_response(const RunInfo& run) const;
   bool is_unsealable(const RunInfo& run) const;
   // Throws the reason why `run` makes no progress, if one is known.
   void check_progress(const ActiveRun& run) const;

@@ -56,13 +56,15 @@ int64_t StallMonitor::get_idle_time_ms(const ActiveRun& run) const {
 std::string StallMonitor::find_storage_cause() const {
   std::vector<std::string> faults;
   for (const StorageStatus& node : storage_nodes_) {
-    if (node.takes_writes()) continue;
+    if (node.takes_writes() || node.group_state != GroupState::kActive) continue;
     faults.push_back(fmt::format("{} ({})", node.node_name,
                                  !node.is_reachable   ? "unreachable"
                                  : node.error.empty() ? "recovering"
                                                       : node.error));
   }
-  if (faults.empty() || 2 * faults.size() < storage_nodes_.size()) return "";
+  if (faults.empty() ||
+      !select_groups(storage_nodes_, GroupState::kActive, &StorageStatus::takes_writes).empty())
+    return "";
   return fmt::format("storage takes no writes: {}", fmt::join(faults, ", "));
 }
 

@@ -48,6 +48,7 @@ std::vector<std::string_view> list_node_keys(NodeRole role) {
   } else {
     keys.insert(keys.end(), {"address", "listen", "metrics_listen"});
   }
+  if (role == NodeRole::kStorage) keys.emplace_back("group");
   return keys;
 }
 
@@ -77,6 +78,8 @@ NodeConfig read_node(const TomlTable& table, const std::filesystem::path& base_d
     node.peer_listen_address = read_address(table, "peer_listen", node.peer_address);
   }
   node.metrics_listen_address = read_address(table, "metrics_listen", "");
+  node.group_number =
+      table.get_integer("group", kFirstGroupNumber, kMaxGroupNumber).value_or(kFirstGroupNumber);
   node.job_count = table.get_integer("jobs", 1, kMaxJobCount).value_or(0);
   node.directory = base_directory / table.get_string("directory").value_or(node.name);
   if (const auto directory = table.get_string("shared_cache_directory")) {
@@ -92,6 +95,8 @@ std::string format_node(const NodeConfig& node) {
   };
   add_string("name", node.name);
   add_string("role", get_node_role_name(node.role));
+  if (node.group_number != kFirstGroupNumber)
+    text += fmt::format("group = {}\n", node.group_number);
   add_string("host", node.host);
   add_string("address", node.address);
   add_string("listen", node.listen_address);
@@ -134,6 +139,15 @@ std::vector<std::string> ClusterConfig::list_node_names(NodeRole role) const {
   return names;
 }
 
+StorageGroup ClusterConfig::get_storage_group(uint32_t number) const {
+  StorageGroup group{number};
+  for (const NodeConfig& node : nodes) {
+    if (node.role == NodeRole::kStorage && node.group_number == number)
+      group.addresses[node.name] = node.address;
+  }
+  return group;
+}
+
 NodeAddresses ClusterConfig::get_addresses(std::initializer_list<NodeRole> roles) const {
   NodeAddresses addresses;
   for (const NodeConfig& node : nodes) {
@@ -173,6 +187,11 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
       table.throw_error("node", fmt::format("the cluster needs a [[node]] with role = \"{}\"",
                                             get_node_role_name(role)));
     }
+  }
+  if (config.list_first_group_names().empty()) {
+    table.throw_error(
+        "node",
+        "the cluster needs storage nodes without \"group\", or with group = 0, for its catalog");
   }
   return config;
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "rpc/grpc_client.h"
+#include "storage/ledger/storage_map.h"
 
 namespace heddle {
 
@@ -32,10 +33,11 @@ struct NodeConfig {
   std::string listen_address;  // Where the node binds.
   std::string peer_address;    // The same pair for traffic between etcd members.
   std::string peer_listen_address;
-  std::string metrics_listen_address;  // Empty if the node serves no metrics.
-  uint32_t job_count = 0;              // A worker's cores; 0 for all.
-  std::filesystem::path directory;     // Holds the file pid and the directory data.
-  std::string pool_name;               // Of a worker that the cluster file does not list.
+  std::string metrics_listen_address;         // Empty if the node serves no metrics.
+  uint32_t group_number = kFirstGroupNumber;  // Of a storage node.
+  uint32_t job_count = 0;                     // A worker's cores; 0 for all.
+  std::filesystem::path directory;            // Holds the file pid and the directory data.
+  std::string pool_name;                      // Of a worker that the cluster file does not list.
   // Common to the workers of one machine that share memoized segments; may be empty.
   std::filesystem::path shared_cache_directory;
 };
@@ -51,6 +53,11 @@ struct ClusterConfig {
   const NodeConfig& get_node(const std::string& name) const;
   // The names are sorted, so that every node sees the same order.
   std::vector<std::string> list_node_names(NodeRole role) const;
+  // The nodes of a storage group. For an unknown number, it has none.
+  StorageGroup get_storage_group(uint32_t number) const;
+  std::vector<std::string> list_first_group_names() const {
+    return get_storage_group(kFirstGroupNumber).list_node_names();
+  }
   NodeAddresses get_addresses(std::initializer_list<NodeRole> roles) const;
 };
 

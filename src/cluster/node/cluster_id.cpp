@@ -14,6 +14,8 @@ constexpr size_t kClusterIdLength = 16;
 // The mark is the name of an empty file, so it needs no space, and a copy over the directory keeps
 // it.
 const std::string kClusterMarkPrefix = "cluster-";
+// The first group has no such mark.
+const std::string kGroupMarkPrefix = "storage-group-";
 constexpr char kEstablishedMarkSuffix[] = ".established";
 
 std::filesystem::path get_cluster_id_path(const ClusterConfig& config) {
@@ -73,6 +75,26 @@ void claim_data_directory(const ClusterConfig& config, const std::filesystem::pa
   }
   const std::string mark = read_cluster_mark(config);
   if (!mark.empty()) write_file_durably(data_directory / mark, "");
+}
+
+void claim_group_directory(const std::filesystem::path& data_directory, uint32_t group_number) {
+  const std::string number = std::to_string(group_number);
+  std::optional<std::string> owner;
+  for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(kGroupMarkPrefix) && owner.value_or(number) == number)
+      owner = name.substr(kGroupMarkPrefix.size());
+  }
+  if (!owner && std::filesystem::exists(data_directory / "store"))
+    owner = std::to_string(kFirstGroupNumber);
+  if (owner.value_or(number) != number) {
+    throw Error(ErrorCode::kInvalidInput,
+                fmt::format("{} has the data of storage group {}, but this node is in group {}; "
+                            "start it on its own directory or an empty one",
+                            data_directory.string(), *owner, number));
+  }
+  if (!owner && group_number != kFirstGroupNumber)
+    write_file_durably(data_directory / (kGroupMarkPrefix + number), "");
 }
 
 bool is_directory_established(const ClusterConfig& config,

@@ -19,6 +19,10 @@ bool check_cluster_mark(const ClusterConfig& config, const std::filesystem::path
 void claim_data_directory(const ClusterConfig& config, const std::filesystem::path& data_directory,
                           bool is_foreign);
 
+// Marks a `data_directory` without a store as that of the storage group `group_number`. Throws
+// kInvalidInput if it is another group's: the deletions of a drained group must never spread.
+void claim_group_directory(const std::filesystem::path& data_directory, uint32_t group_number);
+
 // Whether the node of `data_directory` has once caught up in this cluster. Such a node knows every
 // earlier run of the cluster, so it can recognize the unmarked directory of another.
 bool is_directory_established(const ClusterConfig& config,

@@ -92,16 +92,51 @@ NodeConfig make_local_node(NodeRole role, size_t index, std::set<std::string>& u
   return node;
 }
 
+// Appends the nodes of further groups to `nodes`, which `existing` is about to gain.
+void add_local_groups(ClusterConfig existing, size_t group_count,
+                      std::set<std::string>& used_addresses, std::vector<NodeConfig>& nodes) {
+  std::ranges::copy(nodes, std::back_inserter(existing.nodes));
+  const size_t group_size = existing.list_first_group_names().size();
+  const uint32_t last_number =
+      std::ranges::max(existing.nodes, {}, &NodeConfig::group_number).group_number;
+  if (group_count <= last_number) {
+    throw Error(ErrorCode::kInvalidInput,
+                fmt::format("{} has the storage groups 0 to {}, so --storage-groups {} is too low; "
+                            "`heddle drain --storage-group` takes one out of service",
+                            existing.path.string(), last_number, group_count));
+  }
+  for (uint32_t number = last_number + 1; number < group_count; ++number) {
+    for (size_t index = 0; index < group_size; ++index) {
+      nodes.push_back(
+          make_local_node(NodeRole::kStorage, number * group_size + index, used_addresses));
+      nodes.back().group_number = number;
+    }
+  }
+}
+
 }  // namespace
 
-void check_replica_hosts(const std::vector<NodeConfig>& nodes) {
-  for (const NodeRole role : {NodeRole::kEtcd, NodeRole::kStorage}) {
-    std::vector<std::string> hosts;
-    for (const NodeConfig& node : nodes) {
-      if (node.role == role && !node.host.empty()) hosts.push_back(node.host);
-    }
-    check_hosts_differ(hosts);
+void divide_storage_nodes(std::vector<NodeConfig>& nodes, size_t group_count) {
+  const size_t node_count = std::ranges::count(nodes, NodeRole::kStorage, &NodeConfig::role);
+  if (node_count % group_count != 0) {
+    throw Error(ErrorCode::kInvalidInput,
+                fmt::format("{} storage hosts cannot form {} groups of one size; list 3 or 5 hosts "
+                            "per group in --storage",
+                            node_count, group_count));
   }
+  for (size_t index = 0; NodeConfig & node : nodes) {
+    if (node.role == NodeRole::kStorage) node.group_number = index++ / (node_count / group_count);
+  }
+}
+
+void check_replica_hosts(const std::vector<NodeConfig>& nodes) {
+  std::map<std::pair<NodeRole, uint32_t>, std::vector<std::string>> hosts_by_quorum;
+  for (const NodeConfig& node : nodes) {
+    if (node.host.empty() || (node.role != NodeRole::kEtcd && node.role != NodeRole::kStorage))
+      continue;
+    hosts_by_quorum[{node.role, node.group_number}].push_back(node.host);
+  }
+  for (const auto& [quorum, hosts] : hosts_by_quorum) check_hosts_differ(hosts);
 }
 
 std::vector<NodeConfig> plan_host_nodes(const std::vector<std::string>& hosts,
@@ -128,31 +163,34 @@ std::vector<NodeConfig> plan_host_nodes(const std::vector<std::string>& hosts,
       nodes.push_back(make_host_node(role, index++, host, first_port));
     }
   }
-  check_replica_hosts(nodes);
   return nodes;
 }
 
 std::vector<NodeConfig> plan_local_nodes(const ClusterConfig& existing,
-                                         const std::map<NodeRole, size_t>& counts) {
+                                         const std::map<NodeRole, size_t>& counts,
+                                         std::optional<size_t> storage_group_count) {
   std::set<std::string> used_addresses;
   for (const NodeConfig& node : existing.nodes) {
     used_addresses.insert({node.address, node.peer_address, node.metrics_listen_address});
   }
   std::vector<NodeConfig> nodes;
   for (const auto& [role, count] : counts) {
-    const size_t existing_count = existing.list_node_names(role).size();
+    const size_t existing_count = (role == NodeRole::kStorage ? existing.list_first_group_names()
+                                                              : existing.list_node_names(role))
+                                      .size();
     const bool can_grow = existing.nodes.empty() || role == NodeRole::kWorker;
     if (count < existing_count || (count > existing_count && !can_grow)) {
       throw Error(
           ErrorCode::kInvalidInput,
           fmt::format("{} has {} {} nodes, not {}; an existing cluster can only gain "
-                      "workers, so omit the option or use a new directory",
+                      "workers and storage groups, so omit the option or use a new directory",
                       existing.path.string(), existing_count, get_node_role_name(role), count));
     }
     for (size_t index = existing_count; index < count; ++index) {
       nodes.push_back(make_local_node(role, index, used_addresses));
     }
   }
+  if (storage_group_count) add_local_groups(existing, *storage_group_count, used_addresses, nodes);
   return nodes;
 }
 

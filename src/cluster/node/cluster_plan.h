@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "cluster/node/cluster_config.h"
 
@@ -17,13 +18,18 @@ std::vector<NodeConfig> plan_host_nodes(const std::vector<std::string>& hosts,
                                         HostsByRole assigned_hosts, uint16_t base_port,
                                         bool has_pool);
 
-// Throws kInvalidInput if two storage nodes or two etcd members have the same `host`.
+// Divides the storage nodes of a new cluster, in their order, into `group_count` groups of one
+// size.
+void divide_storage_nodes(std::vector<NodeConfig>& nodes, size_t group_count);
+
+// Throws kInvalidInput if two nodes of one storage group or two etcd members have the same `host`.
 void check_replica_hosts(const std::vector<NodeConfig>& nodes);
 
 // Returns the nodes to add to `existing` so that it has `counts` nodes per role, on free loopback
-// ports and with one core per worker. Throws kInvalidInput unless only workers are added to a
-// cluster that has nodes.
+// ports and with one core per worker. The count of storage nodes is per group. Throws kInvalidInput
+// unless only workers and storage groups are added to a cluster that has nodes.
 std::vector<NodeConfig> plan_local_nodes(const ClusterConfig& existing,
-                                         const std::map<NodeRole, size_t>& counts);
+                                         const std::map<NodeRole, size_t>& counts,
+                                         std::optional<size_t> storage_group_count = {});
 
 }  // namespace heddle

@@ -1,5 +1,7 @@
 #include "cluster/node/connection.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "base/task_scope.h"
@@ -15,7 +17,7 @@ Connection::Connection(const ClusterConfig& config)
                  get_cluster_authority(config).load_identity(kClientCertificateName)),
       client_(loop_, transport_,
               {.coordinator_names = config.list_node_names(NodeRole::kCoordinator),
-               .storage_node_names = config.list_node_names(NodeRole::kStorage)}) {}
+               .storage_node_names = config.list_first_group_names()}) {}
 
 Connection::Connection(std::unique_ptr<EmbeddedSession> session)
     : session_(std::move(session)),
@@ -44,6 +46,21 @@ void Connection::query_cluster_status(const Callback<ClusterStatus>& on_status) 
       if (std::ranges::count(status->workers, name, &WorkerStatus::node_name) == 0) {
         status->workers.push_back({.node_name = name, .health = health});
       }
+    }
+    for (const NodeConfig& node : config_->nodes) {
+      if (node.role != NodeRole::kStorage ||
+          std::ranges::count(status->storage_nodes, node.name, &StorageStatus::node_name) > 0)
+        continue;
+      StorageStatus& entry =
+          status->storage_nodes.emplace_back(StorageStatus{.node_name = node.name,
+                                                           .group_number = node.group_number,
+                                                           .group_state = GroupState::kErased});
+      if (status->storage_map.get_state(node.group_number) == GroupState::kErased) continue;
+      entry.group_state.reset();
+      entry.error = fmt::format(
+          "no coordinator knows it as a node of storage group {}; start all nodes of that group, "
+          "and see their logs",
+          node.group_number);
     }
     on_status(std::move(*status));
   });

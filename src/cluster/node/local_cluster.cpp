@@ -91,6 +91,7 @@ class ClusterLauncher {
       probe_etcd_members(connection_.get_loop(), config_,
                          config_.list_node_names(NodeRole::kEtcd).front(), on_status);
     });
+    storage_map_ = status.storage_map;
     std::map<std::string, bool> is_ready;
     for (const auto& node : members) is_ready[node.node_name] = node.health == EtcdHealth::kHealthy;
     for (const auto& node : status.coordinators) is_ready[node.node_name] = node.is_ready;
@@ -102,13 +103,19 @@ class ClusterLauncher {
     }
     std::set<std::string> names;
     for (const NodeConfig& node : config_.nodes) {
+      if (is_drained(node)) continue;
       if (!is_ready[node.name] || !get_node_process(node)) names.insert(node.name);
     }
     return names;
   }
 
+  bool is_drained(const NodeConfig& node) const {
+    return storage_map_.get_state(node.group_number) == GroupState::kErased;
+  }
+
   const ClusterConfig& config_;
   Connection connection_;
+  StorageMap storage_map_;
   std::map<std::string, pid_t> children_;
   int64_t last_start_time_ms_ = 0;
 };
@@ -130,7 +137,8 @@ bool kill_nodes(const ClusterConfig& config) {
 }  // namespace
 
 ClusterConfig start_local_cluster(const std::filesystem::path& directory,
-                                  std::map<NodeRole, size_t> counts, int64_t timeout_ms) {
+                                  std::map<NodeRole, size_t> counts,
+                                  std::optional<size_t> storage_group_count, int64_t timeout_ms) {
   std::filesystem::create_directories(directory);
   const FileDescriptor lock = wait_for_pid_file(directory / "up.lock");
   const std::filesystem::path path = directory / kClusterFileName;
@@ -141,8 +149,8 @@ ClusterConfig start_local_cluster(const std::filesystem::path& directory,
                    {NodeRole::kCoordinator, 2},
                    {NodeRole::kWorker, get_default_job_count()}});
   }
-  add_cluster_nodes(path,
-                    plan_local_nodes(is_new ? ClusterConfig() : load_cluster_config(path), counts));
+  add_cluster_nodes(path, plan_local_nodes(is_new ? ClusterConfig() : load_cluster_config(path),
+                                           counts, storage_group_count));
   ClusterConfig config = load_cluster_config(path);
   issue_missing_certificates(config);
   ClusterLauncher(config).launch_nodes(timeout_ms);

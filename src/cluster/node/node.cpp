@@ -12,6 +12,7 @@
 #include "cluster/node/etcd_supervisor.h"
 #include "cluster/node/metrics_server.h"
 #include "cluster/node/pid_file.h"
+#include "cluster/run/storage_discovery.h"
 #include "cluster/worker/system_environment.h"
 #include "cluster/worker/worker.h"
 #include "execution/executor/factory.h"
@@ -47,15 +48,22 @@ class NodeProcess {
 
   void run_storage_node() {
     const std::filesystem::path directory = node_.directory / "data";
-    const std::vector<std::string> names = config_.list_node_names(NodeRole::kStorage);
-    StorageNodeOptions options{node_.name, names};
+    const StorageGroup group = config_.get_storage_group(node_.group_number);
+    const std::vector<std::string> names = group.list_node_names();
+    StorageNodeOptions options{node_.name, names, group.number};
     std::optional<bool> is_foreign;
     if (!check_cluster_mark(config_, directory)) {
       options.on_origin_verdict = [&](bool verdict) { is_foreign = verdict; };
     }
+    claim_group_directory(directory, group.number);
     options.is_established = is_directory_established(config_, directory);
     const StorageNode storage(loop_, transport_, make_rocksdb_disk(directory, names.size() == 1),
                               options);
+    std::optional<GroupAnnouncer> announcer;
+    if (group.number != kFirstGroupNumber) {
+      announcer.emplace(loop_, transport_, config_.list_node_names(NodeRole::kCoordinator), group,
+                        node_.name, [&] { return storage.is_caught_up(); });
+    }
     if (options.on_origin_verdict) {
       log_info("checking a directory without a cluster mark", {{"path", directory.string()}});
       loop_.run_until([&] { return is_foreign.has_value(); });
@@ -101,7 +109,7 @@ class NodeProcess {
   Options make_options() const {
     return {.node_name = node_.name,
             .coordinator_names = config_.list_node_names(NodeRole::kCoordinator),
-            .storage_node_names = config_.list_node_names(NodeRole::kStorage)};
+            .storage_node_names = config_.list_first_group_names()};
   }
 
   void run_loop(const std::function<bool()>& is_done = [] { return false; }) {

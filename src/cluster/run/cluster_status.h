@@ -73,6 +73,7 @@ struct ClusterStatus {
   std::vector<StorageStatus> storage_nodes;
   std::vector<WorkerStatus> workers;  // Those that any coordinator still lists.
   std::vector<EtcdMemberStatus> etcd_members;
+  StorageMap storage_map;
 };
 
 }  // namespace heddle

@@ -50,6 +50,12 @@ inline constexpr Method<v1::DrainWorkerRequest, v1::ChangeOutcome> kDrainWorkerM
     "/heddle.v1.Coordinator/DrainWorker", kClientRole};
 inline constexpr Method<v1::ClusterQuery, v1::ControlAcknowledgement> kRefreshCatalogMethod{
     "/heddle.v1.Coordinator/RefreshCatalog", kCoordinatorRole};
+inline constexpr Method<v1::ClusterQuery, v1::GetStorageMapResponse> kGetStorageMapMethod{
+    "/heddle.v1.Coordinator/GetStorageMap", kClientRole | kWorkerRole};
+inline constexpr Method<v1::JoinStorageGroupRequest, v1::ControlAcknowledgement>
+    kJoinStorageGroupMethod{"/heddle.v1.Coordinator/JoinStorageGroup", kStorageRole};
+inline constexpr Method<v1::DrainStorageGroupRequest, v1::ChangeOutcome> kDrainStorageGroupMethod{
+    "/heddle.v1.Coordinator/DrainStorageGroup", kClientRole};
 
 // ChangeOutcome.refusal_code is a stored index into this array. A higher one means kInternal.
 inline constexpr std::array kRefusalCodes{ErrorCode::kInvalidInput, ErrorCode::kNotFound,

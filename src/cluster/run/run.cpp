@@ -63,6 +63,11 @@ size_t count_programs(const RunInfo& run) {
 }
 
 void validate_run(const RunInfo& run) {
+  if (std::ranges::adjacent_find(run.storage_groups, std::greater_equal()) !=
+      run.storage_groups.end()) {
+    throw Error(ErrorCode::kInvalidInput,
+                "the storage groups of the run are not in ascending order");
+  }
   if (!is_run_id(run.run_id)) {
     throw Error(ErrorCode::kInvalidInput, quote_text(run.run_id) + " is not a run ID");
   }
@@ -132,7 +137,8 @@ std::vector<TreeLimits> list_tree_limits(const RunInfo& run) {
   return limits;
 }
 
-Error make_catch_up_error() {
+Error make_catch_up_error(const std::string& group_fault) {
+  if (!group_fault.empty()) return {ErrorCode::kUnavailable, group_fault};
   return {ErrorCode::kUnavailable,
           "no majority of the storage nodes has caught up; start those that are down, and free "
           "space on those that are full"};

@@ -127,6 +127,9 @@ struct RunInfo {
   // The workers that trials have shown to compute wrong records, and whose chunks still count.
   std::vector<std::string> faulty_workers;
   std::vector<std::string> excluded_workers;  // Their chunks do not count, and they get no work.
+  // The storage groups besides the first that may have its chunks, ascending. A group is added
+  // before any chunk goes to it, and is never removed.
+  std::vector<uint32_t> storage_groups;
 
   bool is_sealed() const { return phase >= RunPhase::kSealed; }
   RunStatus get_status() const {
@@ -159,7 +162,8 @@ uint32_t find_program_index(const RunInfo& run, const std::string& name);
 std::vector<TreeLimits> list_tree_limits(const RunInfo& run);
 
 // The error for an answer that depends on the absence of chunks, without a caught-up majority.
-Error make_catch_up_error();
+// `group_fault` is as in RunVerifier::get_group_fault.
+Error make_catch_up_error(const std::string& group_fault = "");
 
 // The versioned binary form. decode_run throws kCorruptData.
 std::string encode_run(const RunInfo& run);

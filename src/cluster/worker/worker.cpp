@@ -5,6 +5,7 @@
 #include "base/disk_watchdog.h"
 #include "base/log.h"
 #include "cluster/worker/check_runner.h"
+#include "cluster/run/storage_discovery.h"
 #include "cluster/worker/coordinator_link.h"
 #include "cluster/worker/execution_slot.h"
 
@@ -39,7 +40,10 @@ class Worker::Service final : public SlotObserver {
         environment_(environment),
         incarnation_(loop.generate_random_number()),
         start_time_ms_(loop.get_monotonic_time_ms()),
-        ledger_(loop, transport, {options_.storage_node_names}),
+        ledger_(
+            loop, transport,
+            {.storage_node_names = options_.storage_node_names,
+             .read_storage_map = make_storage_map_reader(transport, options_.coordinator_names)}),
         artifacts_(ledger_, environment, options_.max_artifact_cache_bytes),
         spool_(ledger_, environment, options_,
                std::bind_front(&Service::handle_chunk_removal, this),
@@ -178,6 +182,7 @@ class Worker::Service final : public SlotObserver {
     for (const CoordinatorLink& link : links_) {
       if (link.is_failing()) request.add_failing_coordinator_names(link.get_coordinator_name());
     }
+    request.set_storage_placement_digest(storage_placement_digest_);
     request.set_spool_bytes(spool_.get_size_bytes());
     request.set_executed_count(executed_count_);
     request.set_uptime_ms(get_time_ms() - start_time_ms_);
@@ -190,6 +195,10 @@ class Worker::Service final : public SlotObserver {
   }
 
   void apply_commands(const v1::HeartbeatResponse& commands) {
+    if (commands.storage_placement_digest() != 0) {
+      ledger_.update_placement(decode_storage_placement(commands.storage_placement()));
+      storage_placement_digest_ = commands.storage_placement_digest();
+    }
     if (is_stopping_) return;
     for (const v1::AssignCommand& assignment : commands.assignments()) {
       if (assignment.slot_index() < enabled_slot_count_) {
@@ -361,6 +370,7 @@ class Worker::Service final : public SlotObserver {
   const uint64_t incarnation_;
   const int64_t start_time_ms_;
   LedgerClient ledger_;
+  uint64_t storage_placement_digest_ = 0;
   ArtifactCache artifacts_;
   Spool spool_;
   CheckRunner checks_;

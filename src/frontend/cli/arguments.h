@@ -44,6 +44,8 @@ struct Arguments {
 
   std::string cluster_directory;
   std::map<NodeRole, size_t> node_counts;
+  std::optional<size_t> storage_group_count;
+  std::optional<uint32_t> drained_group_number;
   int64_t start_timeout_ms = 600'000;
   std::vector<std::string> hosts;
   HostsByRole hosts_by_role;

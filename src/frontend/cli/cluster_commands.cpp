@@ -25,9 +25,10 @@ std::filesystem::path get_cluster_file(const Arguments& arguments) {
 }
 
 bool is_cluster_available(const ClusterStatus& status) {
-  const size_t serving_count =
-      std::ranges::count_if(status.storage_nodes, &StorageStatus::takes_writes);
-  return 2 * serving_count > status.storage_nodes.size() &&
+  const auto select = std::bind_front(select_groups, std::cref(status.storage_nodes));
+  return select(GroupState::kClosed, &StorageStatus::is_serving) ==
+             select(GroupState::kClosed, [](const StorageStatus&) { return true; }) &&
+         !select(GroupState::kActive, &StorageStatus::takes_writes).empty() &&
          std::ranges::any_of(status.coordinators, &CoordinatorStatus::is_ready);
 }
 
@@ -80,6 +81,23 @@ NodeConfig select_node(const ClusterConfig& config, const Arguments& arguments) 
   return node;
 }
 
+void drain_storage_group(const ClusterConfig& config, uint32_t number) {
+  const auto print_stage = [number, printed_state =
+                                        GroupState::kActive](const ClusterStatus& status) mutable {
+    const GroupState state = status.storage_map.get_state(number);
+    if (state <= printed_state) return;
+    printed_state = state;
+    print_message(
+        fmt::format(state == GroupState::kClosed
+                        ? fmt::runtime("storage group {} takes no new results; copying its data")
+                        : fmt::runtime("the data of storage group {} has moved; deleting it there"),
+                    number));
+  };
+  Connection(config).call_client(&Client::drain_storage_group, number, print_stage);
+  print_message(fmt::format(
+      "storage group {} is drained; stop its nodes and remove them from the cluster file", number));
+}
+
 }  // namespace
 
 ExitCode execute_cluster_init(const Arguments& arguments) {
@@ -92,11 +110,13 @@ ExitCode execute_cluster_init(const Arguments& arguments) {
     check_holder_name({HolderKind::kPool, name});
   }
   if (!std::filesystem::exists(path)) {
-    const auto nodes = plan_host_nodes(arguments.hosts, arguments.hosts_by_role,
-                                       arguments.base_port, !arguments.added_pool_names.empty());
+    auto nodes = plan_host_nodes(arguments.hosts, arguments.hosts_by_role, arguments.base_port,
+                                 !arguments.added_pool_names.empty());
+    divide_storage_nodes(nodes, arguments.storage_group_count.value_or(1));
+    check_replica_hosts(nodes);
     std::filesystem::create_directories(path.parent_path());
     add_cluster_nodes(path, nodes);
-  } else if (names_hosts) {
+  } else if (names_hosts || arguments.storage_group_count) {
     throw Error(ErrorCode::kInvalidInput,
                 path.string() + " exists; edit it, then repeat this command without hosts");
   }
@@ -140,8 +160,9 @@ ExitCode execute_cluster_rotate(const Arguments& arguments) {
 }
 
 ExitCode execute_cluster_up(const Arguments& arguments) {
-  const ClusterConfig config = start_local_cluster(
-      arguments.cluster_directory, arguments.node_counts, arguments.start_timeout_ms);
+  const ClusterConfig config =
+      start_local_cluster(arguments.cluster_directory, arguments.node_counts,
+                          arguments.storage_group_count, arguments.start_timeout_ms);
   print_message(fmt::format("{} nodes are ready; use --cluster {}", config.nodes.size(),
                             quote_shell_argument(config.path.string())));
   return ExitCode::kSuccess;
@@ -161,7 +182,15 @@ ExitCode execute_cluster_status(const Arguments& arguments) {
 }
 
 ExitCode execute_drain(const Arguments& arguments) {
+  if (arguments.node_name.empty() && !arguments.drained_group_number) {
+    throw Error(ErrorCode::kInvalidInput,
+                "WORKER or --storage-group is required; see `heddle drain --help`");
+  }
   const ClusterConfig config = load_cluster_config(arguments.cluster_file);
+  if (arguments.drained_group_number) {
+    drain_storage_group(config, *arguments.drained_group_number);
+    return ExitCode::kSuccess;
+  }
   Connection connection(config);
   check_worker_name(config, connection, arguments.node_name);
   connection.call_client(&Client::drain_worker, arguments.node_name, !arguments.ends_draining);

@@ -391,12 +391,18 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
   }
 
   void add_drain_command() {
-    CLI::App& app = add_command(root_, "drain", execute_drain,
-                                "Take a worker out of service without losing its work",
-                                {"--cluster cluster.toml worker-3"});
-    add_string_option(app, "WORKER", "", "The worker's name", arguments_.node_name)->required();
+    CLI::App& app = add_command(
+        root_, "drain", execute_drain,
+        "Take a worker or a storage group out of service without losing results",
+        {"--cluster cluster.toml worker-3", "--cluster cluster.toml --storage-group 2"});
+    add_string_option(app, "WORKER", "", "The worker's name", arguments_.node_name);
     add_cluster_option(app)->required();
     app.add_flag("--undo", arguments_.ends_draining, "Return the worker to service");
+    add_integer_option(app, "--storage-group", 0, kMaxGroupNumber,
+                       "Move this group's data to the others, for good",
+                       arguments_.drained_group_number)
+        ->excludes("WORKER")
+        ->excludes("--undo");
   }
 
   void add_export_command() {
@@ -473,6 +479,14 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
                     arguments_.hosts)
         ->allow_extra_args();
     add_role_options(init, up, "--storage", NodeRole::kStorage, 9, "3");
+    add_integer_option(init, "--storage-groups", 1, kMaxGroupNumber + 1,
+                       "Divide the --storage hosts into this many groups",
+                       arguments_.storage_group_count)
+        ->default_str("1");
+    add_integer_option(up, "--storage-groups", 1, kMaxGroupNumber + 1,
+                       "The number of storage groups, each of --storage nodes",
+                       arguments_.storage_group_count)
+        ->default_str("1");
     add_role_options(init, up, "--coordinators", NodeRole::kCoordinator, 64, "2");
     add_role_options(init, up, "--workers", NodeRole::kWorker, 2'000, "cores");
     add_role_options(init, up, "--etcd", NodeRole::kEtcd, 7, "1");

@@ -31,6 +31,7 @@ Json build_storage_node_json(const StorageStatus& node) {
   return {{"name", node.node_name},
           {"health", get_health_name(node)},
           {"error", node.error},
+          {"group", node.group_number},
           {"is_serving", node.is_serving},
           {"is_caught_up", node.is_caught_up},
           {"is_full", node.is_full},
@@ -78,7 +79,11 @@ std::string format_cluster_status_json(const ClusterStatus& status) {
 }
 
 std::string_view get_health_name(const StorageStatus& node) {
+  if (!node.group_state) return "unknown";
+  if (node.group_state == GroupState::kErased) return "drained";
   if (!node.is_reachable) return "unreachable";
+  if (node.group_state != GroupState::kActive && node.is_caught_up && !node.has_disk_fault)
+    return "draining";
   if (node.is_full || node.has_disk_fault) return "faulty";
   return node.is_serving && node.is_caught_up ? "healthy" : "recovering";
 }

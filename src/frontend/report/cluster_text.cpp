@@ -32,9 +32,16 @@ std::string format_cluster_status_text(const ClusterStatus& status) {
     add_row(node.node_name, get_health_name(node), node.error, "");
   }
   for (const StorageStatus& node : status.storage_nodes) {
-    add_row(node.node_name, get_health_name(node), node.error,
-            fmt::format("{} MiB used, {} MiB available", format_count(node.used_bytes >> 20),
-                        format_count(node.available_bytes >> 20)));
+    std::string details = node.error;
+    if (details.empty() && node.is_reachable) {
+      details = fmt::format("{} MiB used, {} MiB available", format_count(node.used_bytes >> 20),
+                            format_count(node.available_bytes >> 20));
+    }
+    if (!status.storage_map.groups.empty()) {
+      details =
+          fmt::format("group {}{}{}", node.group_number, details.empty() ? "" : ", ", details);
+    }
+    add_row(node.node_name, get_health_name(node), "", details);
   }
   for (const CoordinatorStatus& node : status.coordinators) {
     add_row(node.node_name, get_health_name(node), node.error,

@@ -1,7 +1,8 @@
 pkg_check_modules(absl_flat_hash_set REQUIRED IMPORTED_TARGET absl_flat_hash_set)
 heddle_add_component(ledger
   SOURCES artifact_transfer.cpp catalog_client.cpp catalog_feed.cpp catalog_replica.cpp
-          chunk_copy.cpp chunk_feed.cpp epoch.cpp ledger_client.cpp local_replica.cpp
+          chunk_copy.cpp chunk_feed.cpp chunk_write.cpp epoch.cpp group_drain.cpp group_feed.cpp
+          ledger_client.cpp local_replica.cpp replica_groups.cpp replica_set.cpp storage_map.cpp
           object.cpp object_fetch.cpp object_store.cpp origin_check.cpp peer_merger.cpp
           quorum_write.cpp recovery_state.cpp run_copy.cpp space_reclamation.cpp storage_node.cpp
           storage_status.cpp store_salvage.cpp store_verification.cpp summary_codec.cpp

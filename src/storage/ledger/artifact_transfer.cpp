@@ -6,16 +6,10 @@
 #include "base/file.h"
 #include "base/hash.h"
 #include "search/schedule/binary_codec.h"
-#include "storage/ledger/replica_set.h"
-#include "storage/ledger/storage_methods.h"
+#include "storage/ledger/replica_groups.h"
 
 namespace heddle {
 namespace {
-
-// Up to this size, sending the content costs less than asking whether the node has it.
-constexpr size_t kMaxUnconditionalUploadBytes = size_t{32} << 10;
-// A submission must be refused within 15 s without a majority, loading of its programs included.
-constexpr int64_t kUploadErrorTimeoutMs = 6'000;
 
 // A download requests this many blocks at a time, so that other downloads get their turn.
 constexpr size_t kDownloadWindowBlockCount = 8;
@@ -59,24 +53,22 @@ std::string read_file_block(const std::string& path, size_t index) {
   return block;
 }
 
-void put_block(ReplicaSet& replicas, const std::string& run_id, ObjectKind kind, const ObjectId& id,
-               std::string_view content, Callback<> on_done) {
+void put_block(ReplicaGroups& groups, const std::string& run_id, ObjectKind kind,
+               const ObjectId& id, std::string_view content, Callback<> on_done) {
   v1::PutObjectRequest message;
   message.set_run_id(run_id);
-  message.set_may_use_reserve(replicas.reserve_run_ids.contains(run_id));
-  message.mutable_object()->set_kind(static_cast<uint32_t>(kind));
-  message.mutable_object()->set_id(id);
-  QuorumRequest request{storage_methods::kPutBlock.path, message.SerializeAsString()};
-  message.mutable_object()->set_content(content.data(), content.size());
-  request.message_with_content = message.SerializeAsString();
-  if (content.size() <= kMaxUnconditionalUploadBytes)
-    request.message = request.message_with_content;
-  request.error_timeout_ms = kUploadErrorTimeoutMs;
-  write_to_quorum(replicas, std::move(request), std::move(on_done));
+  message.set_may_use_reserve(groups.reserve_run_ids.contains(run_id));
+  v1::StorageObject block;
+  block.set_kind(static_cast<uint32_t>(kind));
+  block.set_id(id);
+  block.set_content(content.data(), content.size());
+  write_to_any_group(groups, GroupChoice::kLowestNumber, run_id,
+                     make_block_write(std::move(message), std::move(block)), std::move(on_done));
 }
 
-void upload_artifact(ReplicaSet& replicas, const std::string& run_id, const BlockReader& read_block,
-                     BlockSource source, Callback<std::string> on_result) {
+void upload_artifact(ReplicaGroups& groups, const std::string& run_id,
+                     const BlockReader& read_block, BlockSource source,
+                     Callback<std::string> on_result) {
   // The first failure ends the upload, since the other blocks may wait for their turn until they
   // time out.
   const Callback<std::string> on_artifact_id =
@@ -84,30 +76,30 @@ void upload_artifact(ReplicaSet& replicas, const std::string& run_id, const Bloc
           Result<std::string> result) {
         if (*callback) std::exchange(*callback, nullptr)(std::move(result));
       };
-  const auto upload_blocks = [=, &replicas](ArtifactLayout computed_layout) {
+  const auto upload_blocks = [=, &groups](ArtifactLayout computed_layout) {
     const auto layout = std::make_shared<const ArtifactLayout>(std::move(computed_layout));
     const size_t block_count = layout->block_ids.size();
-    const auto upload_block = [=, &replicas](size_t index, const Callback<>& on_finished) {
+    const auto upload_block = [=, &groups](size_t index, const Callback<>& on_finished) {
       const Callback<> on_done = [=](const Result<>& result) {
         on_finished(result);
         if (!result.is_ok()) on_artifact_id(result.get_error());
       };
       if (index == block_count) {
-        return put_block(replicas, run_id, ObjectKind::kBlockIndex, layout->artifact_id,
+        return put_block(groups, run_id, ObjectKind::kBlockIndex, layout->artifact_id,
                          encode_block_index(layout->artifact_id, layout->block_ids), on_done);
       }
-      const auto on_block = [=, &replicas](const std::string& block) {
-        put_block(replicas, run_id, ObjectKind::kBlock, layout->block_ids[index], block, on_done);
+      const auto on_block = [=, &groups](const std::string& block) {
+        put_block(groups, run_id, ObjectKind::kBlock, layout->block_ids[index], block, on_done);
       };
       if (source == BlockSource::kMemory) return on_block(read_block(index));
-      replicas.scope.run_blocking_task<std::string>(std::bind_front(read_block, index),
-                                                    chain_callback<std::string>(on_done, on_block));
+      groups.scope.run_blocking_task<std::string>(std::bind_front(read_block, index),
+                                                  chain_callback<std::string>(on_done, on_block));
     };
-    run_operations(replicas.block_uploads, block_count + (block_count > 1 ? 1 : 0), upload_block,
+    run_operations(groups.block_uploads, block_count + (block_count > 1 ? 1 : 0), upload_block,
                    chain_callback(on_artifact_id,
                                   [=](std::monostate) { on_artifact_id(layout->artifact_id); }));
   };
-  replicas.scope.run_blocking_task<ArtifactLayout>(
+  groups.scope.run_blocking_task<ArtifactLayout>(
       [read_block] { return compute_layout(read_block); },
       chain_callback<ArtifactLayout>(on_artifact_id, upload_blocks));
 }
@@ -119,7 +111,7 @@ struct Download {
   size_t written_block_count = 0;
 };
 
-void download_blocks(ReplicaSet& replicas, const std::shared_ptr<Download>& download,
+void download_blocks(ReplicaGroups& groups, const std::shared_ptr<Download>& download,
                      const Callback<>& on_done) {
   const size_t first_index = download->written_block_count;
   const size_t remaining_count = download->layout.block_ids.size() - first_index;
@@ -131,8 +123,8 @@ void download_blocks(ReplicaSet& replicas, const std::shared_ptr<Download>& down
   }
   const auto blocks = std::make_shared<std::vector<std::string>>(
       std::min(remaining_count, kDownloadWindowBlockCount));
-  const auto download_block = [=, &replicas](size_t index, const Callback<>& on_block) {
-    fetch_objects(replicas, "", {download->layout.block_ids[first_index + index]},
+  const auto download_block = [=, &groups](size_t index, const Callback<>& on_block) {
+    fetch_objects(groups, "", {download->layout.block_ids[first_index + index]},
                   [=](Result<std::vector<FetchedObject>> objects) {
                     if (!objects.is_ok()) return on_block(objects.get_error());
                     (*blocks)[index] = std::move(objects.get_value().front().content);
@@ -147,26 +139,26 @@ void download_blocks(ReplicaSet& replicas, const std::shared_ptr<Download>& down
     }
   };
   const Callback<> on_written = chain_callback(
-      on_done, [=, &replicas](std::monostate) { download_blocks(replicas, download, on_done); });
-  run_operations(replicas.block_downloads, blocks->size(), download_block,
-                 chain_callback(on_done, [=, &replicas](std::monostate) {
-                   replicas.scope.run_blocking_task(write_blocks, on_written);
+      on_done, [=, &groups](std::monostate) { download_blocks(groups, download, on_done); });
+  run_operations(groups.block_downloads, blocks->size(), download_block,
+                 chain_callback(on_done, [=, &groups](std::monostate) {
+                   groups.scope.run_blocking_task(write_blocks, on_written);
                  }));
 }
 
 // Passes an artifact of one block to `on_content`, and writes any other by `write_part`.
-void download_artifact(ReplicaSet& replicas, const std::string& artifact_id,
+void download_artifact(ReplicaGroups& groups, const std::string& artifact_id,
                        const PartWriter& write_part,
                        const std::function<void(std::string)>& on_content,
                        const Callback<>& on_done) {
-  replicas.block_downloads.add_operation([=, &replicas](const EventLoop::Task& release) {
+  groups.block_downloads.add_operation([=, &groups](const EventLoop::Task& release) {
     fetch_objects(
-        replicas, "", {artifact_id}, [=, &replicas](Result<std::vector<FetchedObject>> objects) {
+        groups, "", {artifact_id}, [=, &groups](Result<std::vector<FetchedObject>> objects) {
           release();
           if (!objects.is_ok()) return on_done(objects.get_error());
           auto& [kind, content] = objects.get_value().front();
           if (kind != ObjectKind::kBlockIndex) return on_content(std::move(content));
-          download_blocks(replicas,
+          download_blocks(groups,
                           std::make_shared<Download>(
                               Download{{artifact_id, decode_block_index(content)}, write_part}),
                           on_done);
@@ -182,28 +174,28 @@ void LedgerClient::put_artifact(const std::string& run_id, std::string bytes,
       [content = std::make_shared<const std::string>(std::move(bytes))](size_t index) {
         return content->substr(std::min(index * kBlockBytes, content->size()), kBlockBytes);
       };
-  upload_artifact(*replicas_, run_id, read_block, BlockSource::kMemory, std::move(on_artifact_id));
+  upload_artifact(*groups_, run_id, read_block, BlockSource::kMemory, std::move(on_artifact_id));
 }
 
 void LedgerClient::put_artifact_file(const std::string& run_id, std::string path,
                                      Callback<std::string> on_artifact_id) {
-  upload_artifact(*replicas_, run_id, std::bind_front(read_file_block, std::move(path)),
+  upload_artifact(*groups_, run_id, std::bind_front(read_file_block, std::move(path)),
                   BlockSource::kDisk, std::move(on_artifact_id));
 }
 
 void LedgerClient::get_artifact(const std::string& artifact_id, Callback<std::string> on_bytes) {
   const auto bytes = std::make_shared<std::string>();
   download_artifact(
-      *replicas_, artifact_id, [bytes](std::string_view part) { bytes->append(part); }, on_bytes,
+      *groups_, artifact_id, [bytes](std::string_view part) { bytes->append(part); }, on_bytes,
       chain_callback(on_bytes, [=](std::monostate) { on_bytes(std::move(*bytes)); }));
 }
 
 void LedgerClient::stream_artifact(const std::string& artifact_id, PartWriter write_part,
                                    Callback<> on_done) {
   const auto on_content = [=, this](std::string content) {
-    replicas_->scope.run_blocking_task(std::bind_front(write_part, std::move(content)), on_done);
+    groups_->scope.run_blocking_task(std::bind_front(write_part, std::move(content)), on_done);
   };
-  download_artifact(*replicas_, artifact_id, write_part, on_content, on_done);
+  download_artifact(*groups_, artifact_id, write_part, on_content, on_done);
 }
 
 }  // namespace heddle

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/ledger/replica_groups.h"
 #include "storage/ledger/storage_methods.h"
 
 namespace heddle {
@@ -30,7 +31,7 @@ CatalogValues get_first_page(const CatalogValues& values) {
 
 CatalogClient::CatalogClient(LedgerClient& ledger, CatalogFeed::CommitHandler on_commit,
                              EventLoop::Task on_write)
-    : replicas_(*ledger.replicas_),
+    : replicas_(ledger.groups_->get_replicas(kFirstGroupNumber)),
       feed_(replicas_, std::move(on_commit)),
       on_write_(std::move(on_write)),
       updates_(ledger.get_loop(), 1),

@@ -29,12 +29,15 @@ void CatalogReplica::store_records(std::vector<v1::CatalogRecord> records, Callb
   });
 }
 
+const v1::CatalogRecord* CatalogReplica::find_record(const std::string& key) const {
+  const auto sequence = sequences_by_key_.find(key);
+  return sequence == sequences_by_key_.end() ? nullptr : &records_by_sequence_.at(sequence->second);
+}
+
 bool CatalogReplica::supersedes_stored_record(const v1::CatalogRecord& record) const {
-  const auto sequence = sequences_by_key_.find(record.key());
-  if (sequence == sequences_by_key_.end()) return true;
-  const v1::CatalogRecord& stored = records_by_sequence_.at(sequence->second);
-  return std::pair(get_record_version(record), !record.is_copy()) >
-         std::pair(get_record_version(stored), !stored.is_copy());
+  const v1::CatalogRecord* stored = find_record(record.key());
+  return stored == nullptr || std::pair(get_record_version(record), !record.is_copy()) >
+                                  std::pair(get_record_version(*stored), !stored->is_copy());
 }
 
 void CatalogReplica::commit_records(std::vector<v1::CatalogRecord> records,

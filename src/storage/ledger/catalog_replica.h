@@ -22,6 +22,7 @@ class CatalogReplica {
   v1::ListCatalogResponse list_records(uint64_t after_sequence) const;
   uint64_t get_last_sequence() const { return last_sequence_; }
   std::vector<v1::CatalogRecord> copy_records() const;
+  const v1::CatalogRecord* find_record(const std::string& key) const;
   bool supersedes_stored_record(const v1::CatalogRecord& record) const;
 
  private:

@@ -10,6 +10,7 @@ std::vector<StoreWrite> prepare_chunk_copies(const ObjectStore& store,
   v1::GetObjectsRequest source_request;
   source_request.set_run_id(request.source_run_id());
   *source_request.mutable_ids() = request.chunk_ids();
+  source_request.set_skips_absent(request.skips_absent());
   v1::GetObjectsResponse sources = store.read_objects(source_request);
   std::vector<StoreWrite> writes;
   for (v1::StorageObject& chunk : *sources.mutable_objects()) {

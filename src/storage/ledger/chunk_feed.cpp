@@ -1,268 +1,90 @@
 #include "storage/ledger/chunk_feed.h"
 
-#include <charconv>
-
-#include "storage/ledger/storage_methods.h"
+#include <fmt/core.h>
 
 namespace heddle {
 namespace {
 
-constexpr size_t kMaxConcurrentWriteBacks = 32;
-// A node beyond the majority is awaited until its request has this age.
-constexpr int64_t kSlowNodeTimeoutMs = 500;
-constexpr size_t kPrefetchDistance = 8;
+// A refresh waits this long for a group whose last listing has failed. That listing goes on.
+constexpr int64_t kFailingGroupTimeoutMs = 250;
 
 }  // namespace
 
-// A response whose entries share one buffer, so that the loop has almost nothing to free.
-struct ChunkFeed::Page {
-  struct Chunk {
-    ChunkKey key;
-    std::string_view id;
-    std::string_view summary;
-  };
-
-  v1::ListChunksResponse response;
-  std::shared_ptr<std::string> entry_bytes = std::make_shared<std::string>();
-  std::vector<Chunk> chunks;
-};
-
 ChunkFeed::ChunkFeed(LedgerClient& ledger, std::string run_id, EventLoop::Task on_page)
-    : ledger_(ledger),
-      replicas_(*ledger.replicas_),
+    : groups_(*ledger.groups_),
       run_id_(std::move(run_id)),
       on_page_(std::move(on_page)),
-      listings_(replicas_.get_node_count()),
-      epochs_(listings_.size(), Epoch(listings_.size())),
-      errors_(listings_.size()),
-      write_backs_(ledger.get_loop(), kMaxConcurrentWriteBacks),
       scope_(ledger.get_loop()) {}
 
-ChunkFeed::ChunkKey ChunkFeed::parse_chunk_key(std::string_view id) {
-  constexpr size_t kWordDigitCount = 16;
-  ChunkKey key;
-  for (uint64_t* word : {&key.first, &key.second}) {
-    const std::string_view digits = id.substr(0, kWordDigitCount);
-    std::from_chars(digits.begin(), digits.end(), *word, 16);
-    id.remove_prefix(digits.size());
-  }
-  return key;
-}
-
-ChunkFeed::Page ChunkFeed::parse_page(const std::string& response_bytes) {
-  const auto response =
-      std::move(parse_message<v1::ListEntriesResponse>(response_bytes).get_value());
-  Page page;
-  *page.response.mutable_epoch() = response.epoch();
-  page.response.set_last_sequence(response.last_sequence());
-  page.response.set_is_end(response.is_end());
-  page.response.set_is_caught_up(response.is_caught_up());
-  page.entry_bytes->reserve(response_bytes.size());  // Appending must not move the buffer.
-  const auto copy_bytes = [&buffer = *page.entry_bytes](const std::string& bytes) {
-    const size_t offset = buffer.size();
-    return std::string_view(buffer.append(bytes)).substr(offset);
-  };
-  for (const v1::LedgerEntry& entry : response.entries()) {
-    page.chunks.push_back(
-        {parse_chunk_key(entry.id()), copy_bytes(entry.id()), copy_bytes(entry.summary())});
-  }
-  return page;
-}
-
 void ChunkFeed::refresh_entries(const Callback<bool>& on_done) {
-  const auto on_majority = [this, on_done](bool is_caught_up) {
-    const auto ids = std::make_shared<std::vector<ObjectId>>(list_minority_chunks());
-    if (ids->empty()) return on_done(is_caught_up);
-    // Overloaded nodes delay or refuse write-backs. A listing of all nodes makes those unnecessary,
-    // because a majority then either has or lacks each chunk.
-    list_nodes(/*awaits_all_nodes=*/true, [=, this](const Result<bool>&) {
-      run_operations(
-          write_backs_, ids->size(),
-          [=, this](size_t index, const Callback<>& on_chunk) {
-            write_back_chunk((*ids)[index], on_chunk);
-          },
-          chain_callback(on_done, [=](std::monostate) { on_done(is_caught_up); }));
-    });
-  };
-  list_nodes(/*awaits_all_nodes=*/false, chain_callback<bool>(on_done, on_majority));
-}
-
-void ChunkFeed::list_nodes(bool awaits_all_nodes, Callback<bool> on_done) {
-  awaits_all_nodes_ = awaits_all_nodes;
-  on_listed_ = std::move(on_done);
-  retry_count_ = 0;
-  denying_nodes_ = 0;
-  deadline_ms_ = replicas_.get_time_ms() + replicas_.timeout_ms;
-  start_round();
-}
-
-void ChunkFeed::start_round() {
-  ++round_number_;
-  for (size_t node = 0; node < listings_.size(); ++node) {
-    listings_[node].state = ListingState::kRunning;
-    if (!listings_[node].has_pending_request) request_page(node);
-  }
-}
-
-void ChunkFeed::request_page(size_t node) {
-  v1::ListEntriesRequest request;
-  request.set_run_id(run_id_);
-  request.set_incarnation(epochs_[node][node]);
-  request.set_after_sequence(listings_[node].cursor);
-  listings_[node].has_pending_request = true;
-  listings_[node].request_time_ms = replicas_.get_time_ms();
-  const auto on_response = [this, node, round_number = round_number_](Result<std::string> bytes) {
-    scope_.run_blocking_task<Page>(
-        [bytes = std::move(bytes)]() mutable { return parse_page(bytes.get_value()); },
-        std::bind_front(&ChunkFeed::handle_page, this, node, round_number));
-  };
-  replicas_.transport.send_request(replicas_.node_names[node], storage_methods::kListChunks.path,
-                                   request.SerializeAsString(), replicas_.timeout_ms / 2,
-                                   scope_.bind_callback(on_response));
-}
-
-void ChunkFeed::handle_page(size_t node, uint64_t round_number, Result<Page> page) {
-  NodeListing& listing = listings_[node];
-  listing.has_pending_request = false;
-  if (page.is_ok() &&
-      std::cmp_not_equal(page.get_value().response.epoch_size(), listings_.size())) {
-    page =
-        Error(ErrorCode::kInvalidInput,
-              replicas_.node_names[node] +
-                  " has another number of storage nodes; use the same cluster file on all nodes");
-  }
-  errors_[node] = page.is_ok() ? "" : page.get_error().what();
-  if (page.is_ok()) {
-    const v1::ListChunksResponse& response = page.get_value().response;
-    advance_cursor(node, response);
-    // A request of an earlier round may predate a chunk that this refresh must include.
-    const bool needs_next_page = round_number != round_number_ || !response.is_end();
-    if (on_listed_ && needs_next_page) request_page(node);
-    add_entries(node, page.get_value());
-    if (!on_listed_) return;
-    if (needs_next_page) return on_page_();
-    listing.state =
-        response.is_caught_up() ? ListingState::kFinishedCaughtUp : ListingState::kFinished;
-  } else {
-    if (!on_listed_) return;
-    if (replicas_.is_permanent_error(page.get_error(), node, denying_nodes_)) {
-      return std::exchange(on_listed_, nullptr)(page.get_error());
+  on_refreshed_ = on_done;
+  ++refresh_number_;
+  group_fault_.clear();
+  const GroupNumbers numbers = groups_.get_map().resolve_groups(listed_numbers_);
+  std::erase_if(groups_by_number_, [&](const auto& entry) {
+    return !std::ranges::binary_search(numbers, entry.first);
+  });
+  awaits_failing_groups_ = false;
+  for (const uint32_t number : numbers) {
+    if (!groups_.has_group(number)) {
+      group_fault_ = fmt::format("storage group {} is not yet known", number);
+      groups_.request_map();
+      continue;
     }
-    listing.state = ListingState::kFailed;
-  }
-  evaluate_round();
-}
-
-void ChunkFeed::advance_cursor(size_t node, const v1::ListChunksResponse& page) {
-  if (page.epoch(static_cast<int>(node)) != epochs_[node][node]) {
-    // A new incarnation may have lost what the previous one listed.
-    for (auto& [key, chunk] : minority_chunks_) chunk.holders &= ~(1U << node);
-  }
-  epochs_[node].assign(page.epoch().begin(), page.epoch().end());
-  listings_[node].cursor = page.last_sequence();
-}
-
-void ChunkFeed::add_entries(size_t node, const Page& page) {
-  for (size_t index = 0; index < page.chunks.size(); ++index) {
-    if (index + kPrefetchDistance < page.chunks.size()) {
-      delivered_keys_.prefetch(page.chunks[index + kPrefetchDistance].key);
-      minority_chunks_.prefetch(page.chunks[index + kPrefetchDistance].key);
-    }
-    const auto& [key, id, summary] = page.chunks[index];
-    if (delivered_keys_.contains(key)) continue;
-    MinorityChunk& chunk = minority_chunks_[key];
-    if (!chunk.entry.page_bytes) chunk.entry = {id, summary, page.entry_bytes};
-    chunk.holders |= 1U << node;
-    if (contains_quorum(epochs_, chunk.holders)) deliver_chunk(key);
-  }
-}
-
-void ChunkFeed::evaluate_round() {
-  const auto count_nodes = [this](ListingState state) -> size_t {
-    return std::ranges::count(listings_, state, &NodeListing::state);
-  };
-  const size_t majority_count = get_majority_count(listings_.size());
-  const size_t caught_up_count = count_nodes(ListingState::kFinishedCaughtUp);
-  if (caught_up_count < majority_count && count_nodes(ListingState::kRunning) > 0) return;
-  if (caught_up_count + count_nodes(ListingState::kFinished) >= majority_count) {
-    if (const int64_t wait_ms = get_remaining_wait_ms(); wait_ms > 0) {
-      return scope_.post_task(wait_ms, [this, round_number = round_number_] {
-        if (on_listed_ && round_number == round_number_) evaluate_round();
+    Group& group = groups_by_number_[number];
+    if (!group.feed) {
+      group.feed = std::make_unique<GroupFeed>(groups_, number, run_id_, delivered_, [this] {
+        if (on_refreshed_) on_page_();
       });
     }
-    return std::exchange(on_listed_, nullptr)(caught_up_count >= majority_count);
+    awaits_failing_groups_ |= number != kFirstGroupNumber && !group.result.is_ok();
+    if (!group.is_refreshing) start_group(group);
   }
-  if (replicas_.get_time_ms() >= deadline_ms_) {
-    return std::exchange(on_listed_, nullptr)(replicas_.make_quorum_error("read from", errors_));
-  }
-  scope_.post_task(replicas_.choose_retry_delay_ms(retry_count_++), [this] { start_round(); });
+  if (!awaits_failing_groups_) return;
+  scope_.post_task(kFailingGroupTimeoutMs, [this, number = refresh_number_] {
+    if (number != refresh_number_) return;
+    awaits_failing_groups_ = false;
+    finish_refresh();
+  });
 }
 
-int64_t ChunkFeed::get_remaining_wait_ms() const {
-  int64_t wait_ms = 0;
-  for (size_t node = 0; awaits_all_nodes_ && node < listings_.size(); ++node) {
-    if (listings_[node].state != ListingState::kRunning || !errors_[node].empty()) continue;
-    wait_ms = std::max(
-        wait_ms, listings_[node].request_time_ms + kSlowNodeTimeoutMs - replicas_.get_time_ms());
-  }
-  return wait_ms;
+void ChunkFeed::start_group(Group& group) {
+  group.is_refreshing = true;
+  group.feed->refresh_entries([this, &group, number = refresh_number_](Result<bool> result) {
+    group.is_refreshing = false;
+    group.finished_refresh_number = number;
+    group.result = std::move(result);
+    // A listing that started before this refresh may lack a chunk that it must include.
+    if (on_refreshed_ && number != refresh_number_) start_group(group);
+    finish_refresh();
+  });
 }
 
-bool ChunkFeed::is_absent_from_majority(const MinorityChunk& chunk) const {
-  size_t lacking_count = 0;
-  for (size_t node = 0; node < listings_.size(); ++node) {
-    lacking_count += (chunk.holders >> node & 1) == 0 &&
-                     listings_[node].state == ListingState::kFinishedCaughtUp;
-  }
-  return lacking_count >= get_majority_count(listings_.size());
-}
-
-std::vector<ObjectId> ChunkFeed::list_minority_chunks() const {
-  NodeMask listed_nodes = 0;
-  for (size_t node = 0; node < listings_.size(); ++node) {
-    if (listings_[node].state >= ListingState::kFinished) listed_nodes |= 1U << node;
-  }
-  std::vector<ObjectId> ids;
-  for (const auto& [key, chunk] : minority_chunks_) {
-    if ((chunk.holders & listed_nodes) != 0) ids.emplace_back(chunk.entry.id);
-  }
-  std::ranges::sort(ids);
-  return ids;
-}
-
-void ChunkFeed::write_back_chunk(const ObjectId& id, const Callback<>& on_done) {
-  const auto chunk = minority_chunks_.find(parse_chunk_key(id));
-  if (chunk == minority_chunks_.end() || is_absent_from_majority(chunk->second)) {
-    return on_done(std::monostate());
-  }
-  const auto on_written = [this, id, on_done](const Result<>& result) {
-    if (result.is_ok()) deliver_chunk(parse_chunk_key(id));
-    on_done(result);
+void ChunkFeed::finish_refresh() {
+  const auto is_awaited = [this](const auto& entry) {
+    const auto& [number, group] = entry;
+    return group.finished_refresh_number != refresh_number_ &&
+           (number == kFirstGroupNumber || group.result.is_ok() || awaits_failing_groups_);
   };
-  // The read starts at a node that has the chunk, so that it does not wait for a lost one.
-  for (size_t node = 0; node < listings_.size(); ++node) {
-    if ((chunk->second.holders >> node & 1) != 0 &&
-        listings_[node].state >= ListingState::kFinished) {
-      replicas_.preferred_node_index = node;
+  if (!on_refreshed_ || std::ranges::any_of(groups_by_number_, is_awaited)) return;
+  for (auto& [number, group] : groups_by_number_) {
+    if (group.result.is_ok()) {
+      if (group.result.get_value() || number == kFirstGroupNumber) continue;
+      group_fault_ = fmt::format(
+          "no majority of storage group {} has caught up; start its nodes that are down, and free "
+          "space on those that are full",
+          number);
+      continue;
     }
+    const ErrorCode code = group.result.get_error().get_code();
+    if (number == kFirstGroupNumber ||
+        (code != ErrorCode::kUnavailable && code != ErrorCode::kPermissionDenied)) {
+      return std::exchange(on_refreshed_, nullptr)(group.result.get_error());
+    }
+    group_fault_ = group.result.get_error().what();
   }
-  ledger_.get_chunk(run_id_, id, scope_.bind_callback([=, this](Result<std::string> bytes) {
-    if (bytes.is_ok()) {
-      return ledger_.write_back_chunk(std::move(bytes.get_value()),
-                                      scope_.bind_callback(on_written));
-    }
-    // A chunk that a caught-up majority lacks has not been acknowledged.
-    if (bytes.get_error().get_code() == ErrorCode::kNotFound) return on_done(std::monostate());
-    on_done(bytes.get_error());
-  }));
-}
-
-void ChunkFeed::deliver_chunk(const ChunkKey& key) {
-  const auto chunk = minority_chunks_.find(key);
-  if (chunk == minority_chunks_.end()) return;
-  delivered_keys_.insert(key);
-  new_entries_.push_back(std::move(chunk->second.entry));
-  minority_chunks_.erase(chunk);
+  std::exchange(on_refreshed_, nullptr)(group_fault_.empty() &&
+                                        groups_by_number_.at(kFirstGroupNumber).result.get_value());
 }
 
 }  // namespace heddle

@@ -1,100 +1,53 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
+#include <map>
 
-#include <deque>
-#include <string>
-#include <vector>
-
-#include "storage/ledger/replica_set.h"
+#include "storage/ledger/group_feed.h"
 
 namespace heddle {
 
-namespace v1 {
-class ListChunksResponse;
-}
-
-struct ChunkEntry {
-  std::string_view id;
-  std::string_view summary;                       // An encoded ChunkSummary.
-  std::shared_ptr<const std::string> page_bytes;  // The storage of the views.
-};
-
-// Delivers each chunk of one run once, and only when it is on a majority.
+// Delivers each chunk of one run once, and only when it is on a majority of one of its groups.
 class ChunkFeed {
  public:
   // `on_page` runs during a refresh, so that the caller can take new entries while the next page is
   // in flight.
   ChunkFeed(LedgerClient& ledger, std::string run_id, EventLoop::Task on_page);
 
-  // Lists a majority of the nodes to their end. A chunk that only some of them have is written back
-  // to a majority, unless a caught-up majority lacks it. The value tells whether the listed
-  // majority was caught up. One call at a time.
+  // Sets the groups that the run's record lists, for the refreshes that start afterwards.
+  void set_groups(GroupNumbers numbers) { listed_numbers_ = std::move(numbers); }
+
+  // Refreshes the GroupFeed of each group. The value tells whether a caught-up majority of each has
+  // answered. Only an outage of the first group is an error, so that the run goes on without
+  // another. One call at a time.
   void refresh_entries(const Callback<bool>& on_done);
 
+  // Why the last refresh has not read one of the further groups, or "".
+  const std::string& get_group_fault() const { return group_fault_; }
+
   // The chunks that are on a majority and that the caller has not yet removed.
-  std::deque<ChunkEntry>& get_new_entries() { return new_entries_; }
+  std::deque<ChunkEntry>& get_new_entries() { return delivered_.new_entries; }
 
  private:
-  enum class ListingState : uint8_t { kRunning, kFailed, kFinished, kFinishedCaughtUp };
-
-  struct NodeListing {
-    uint64_t cursor = 0;
-    bool has_pending_request = false;
-    int64_t request_time_ms = 0;
-    ListingState state = ListingState::kRunning;  // In the current round.
+  struct Group {
+    std::unique_ptr<GroupFeed> feed;
+    bool is_refreshing = false;
+    uint64_t finished_refresh_number = 0;  // The call during which `result` was requested.
+    Result<bool> result = true;
   };
 
-  // The leading 128 bits of a chunk ID.
-  using ChunkKey = std::pair<uint64_t, uint64_t>;
+  void start_group(Group& group);
+  void finish_refresh();
 
-  struct MinorityChunk {
-    NodeMask holders = 0;
-    ChunkEntry entry;
-  };
-
-  struct Page;
-
-  static ChunkKey parse_chunk_key(std::string_view id);
-  static Page parse_page(const std::string& response_bytes);
-
-  // Lists a majority, and with `awaits_all_nodes` every other node that responds in time.
-  void list_nodes(bool awaits_all_nodes, Callback<bool> on_done);
-  void start_round();
-  void request_page(size_t node);
-  void handle_page(size_t node, uint64_t round_number, Result<Page> page);
-  void advance_cursor(size_t node, const v1::ListChunksResponse& page);
-  void add_entries(size_t node, const Page& page);
-  void evaluate_round();
-  // The time for which the current round still waits for nodes beyond a majority.
-  int64_t get_remaining_wait_ms() const;
-  // Whether a caught-up majority lacks `chunk`, so that it was not acknowledged before the round.
-  bool is_absent_from_majority(const MinorityChunk& chunk) const;
-  // Those that a node of the listed majority has, sorted.
-  std::vector<ObjectId> list_minority_chunks() const;
-  void write_back_chunk(const ObjectId& id, const Callback<>& on_done);
-  void deliver_chunk(const ChunkKey& key);
-
-  LedgerClient& ledger_;
-  ReplicaSet& replicas_;
+  ReplicaGroups& groups_;
   const std::string run_id_;
   const EventLoop::Task on_page_;
-  std::vector<NodeListing> listings_;
-  std::vector<Epoch> epochs_;  // Of each node's last page.
-  std::vector<std::string> errors_;
-
-  absl::flat_hash_map<ChunkKey, MinorityChunk> minority_chunks_;
-  absl::flat_hash_set<ChunkKey> delivered_keys_;
-  std::deque<ChunkEntry> new_entries_;
-
-  Callback<bool> on_listed_;  // Set while a refresh is listing.
-  bool awaits_all_nodes_ = false;
-  uint64_t round_number_ = 0;
-  uint32_t retry_count_ = 0;
-  NodeMask denying_nodes_ = 0;
-  int64_t deadline_ms_ = 0;
-  OperationQueue write_backs_;
+  GroupNumbers listed_numbers_;
+  DeliveredChunks delivered_;
+  std::map<uint32_t, Group> groups_by_number_;
+  uint64_t refresh_number_ = 0;
+  Callback<bool> on_refreshed_;  // Set during a refresh.
+  bool awaits_failing_groups_ = false;
+  std::string group_fault_;
   TaskScope scope_;
 };
 

@@ -1,51 +1,15 @@
 #include "storage/ledger/ledger_client.h"
 
-#include <fmt/core.h>
-
-#include <bit>
-
-#include "base/hash.h"
 #include "base/log.h"
-#include "search/chunk/chunk.h"
-#include "storage/ledger/catalog_record.h"
-#include "storage/ledger/replica_set.h"
+#include "storage/ledger/chunk_write.h"
 #include "storage/ledger/storage_methods.h"
 
 namespace heddle {
 namespace {
 
-constexpr size_t kMaxConcurrentUploads = 16;
-// With 1,000 workers on 3 nodes, each node then buffers at most 667 blocks.
-constexpr size_t kMaxConcurrentDownloads = 2;
 constexpr int64_t kStatusTimeoutMs = 2'000;
 constexpr uint64_t kChunkCopyRequestBytes = uint64_t{1} << 20;
-
-struct ChunkRequest {
-  std::string run_id;
-  std::vector<ObjectId> chunk_ids;
-  QuorumRequest write;
-};
-
-ChunkRequest make_chunk_request(const std::vector<std::string>& chunks, bool is_write_back,
-                                const std::set<std::string>& reserve_run_ids) try {
-  v1::PutObjectRequest request;
-  request.set_run_id(read_chunk_header(chunks.at(0)).scope.run_id);
-  request.set_is_write_back(is_write_back);
-  request.set_may_use_reserve(reserve_run_ids.contains(request.run_id()));
-  std::vector<ObjectId> ids;
-  for (const std::string& bytes : chunks) {
-    v1::StorageObject& object =
-        ids.empty() ? *request.mutable_object() : *request.add_further_chunks();
-    object.set_kind(static_cast<uint32_t>(ObjectKind::kChunk));
-    object.set_id(ids.emplace_back(compute_content_hash(bytes)));
-    object.set_content(bytes);
-  }
-  return {request.run_id(),
-          std::move(ids),
-          {storage_methods::kPutChunk.path, request.SerializeAsString()}};
-} catch (const Error& error) {
-  throw Error(ErrorCode::kInvalidInput, error.what());
-}
+constexpr size_t kMaxPlacedRunCount = 1'024;
 
 std::vector<v1::CopyChunksRequest> make_copy_requests(const ChunkCopy& copy) {
   std::vector<v1::CopyChunksRequest> requests;
@@ -57,6 +21,7 @@ std::vector<v1::CopyChunksRequest> make_copy_requests(const ChunkCopy& copy) {
       request.set_source_run_id(copy.source_run_id);
       request.set_target_run_id(copy.target_run_id);
       request.set_target_program_index(copy.target_program_index);
+      request.set_skips_absent(!copy.source_groups.empty());
       byte_count = 0;
     }
     requests.back().add_chunk_ids(id);
@@ -65,58 +30,75 @@ std::vector<v1::CopyChunksRequest> make_copy_requests(const ChunkCopy& copy) {
   return requests;
 }
 
+// A chunk that is not copied is a gap, which costs only time. So one of several groups may fail.
+void copy_within_groups(ReplicaGroups& groups, const ChunkCopy& copy,
+                        const Callback<GroupNumbers>& on_groups) {
+  const auto requests =
+      std::make_shared<std::vector<v1::CopyChunksRequest>>(make_copy_requests(copy));
+  const bool is_optional = !copy.source_groups.empty();
+  const GroupNumbers numbers = groups.get_map().resolve_groups(copy.source_groups);
+  const auto used_numbers = std::make_shared<GroupNumbers>();
+  const Callback<> on_group = join_callbacks(
+      numbers.size(), chain_callback(on_groups, [=](std::monostate) { on_groups(*used_numbers); }));
+  for (const uint32_t number : numbers) {
+    if (is_optional &&
+        (!groups.has_group(number) || has_recent_write_failure(groups.get_replicas(number)))) {
+      on_group(std::monostate());
+      continue;
+    }
+    ReplicaSet& replicas = groups.get_replicas(number);
+    const auto send_request = [=, &replicas](size_t index, Callback<> on_copied) {
+      write_to_quorum(
+          replicas,
+          std::make_shared<const QuorumRequest>(QuorumRequest{
+              storage_methods::kCopyChunks.path, (*requests)[index].SerializeAsString()}),
+          [=] { return is_optional; }, std::move(on_copied));
+    };
+    run_operations(groups.block_uploads, requests->size(), send_request,
+                   [=, &replicas](const Result<>& copied) {
+                     if (copied.is_ok() && number != kFirstGroupNumber)
+                       *used_numbers = merge_group_numbers(*used_numbers, {number});
+                     if (copied.is_ok() || !is_optional ||
+                         copied.get_error().get_code() != ErrorCode::kUnavailable) {
+                       return on_group(copied);
+                     }
+                     log_warning("cannot reuse the chunks of a storage group",
+                                 {{"cause", copied.get_error().what()}});
+                     replicas.write_failure_time_ms = replicas.get_time_ms();
+                     on_group(std::monostate());
+                   });
+  }
+}
+
 }  // namespace
 
-ReplicaSet::ReplicaSet(EventLoop& loop, Transport& transport, LedgerClientOptions options)
-    : transport(transport),
-      node_names(std::move(options.storage_node_names)),
-      timeout_ms(options.timeout_ms),
-      unanswered_write_bytes(node_names.size()),
-      unanswered_read_counts(node_names.size()),
-      block_uploads(loop, kMaxConcurrentUploads),
-      block_downloads(loop, kMaxConcurrentDownloads),
-      scope(loop) {
-  check_storage_node_count(node_names.size());
-  preferred_node_index = loop.generate_random_number() % node_names.size();
-}
-
-int64_t ReplicaSet::choose_retry_delay_ms(uint32_t retry_count) const {
-  const uint64_t base_ms = uint64_t{16} << std::min(retry_count, 5U);
-  return static_cast<int64_t>(base_ms + scope.get_loop().generate_random_number() % base_ms);
-}
-
-Error ReplicaSet::make_quorum_error(std::string_view action,
-                                    const std::vector<std::string>& node_errors) const {
-  std::string message =
-      fmt::format("cannot {} a majority of the {} storage nodes", action, node_names.size());
-  for (size_t node = 0; node < node_names.size(); ++node) {
-    if (node_errors[node].empty()) continue;
-    message += fmt::format("; {}: {}", node_names[node], node_errors[node]);
-  }
-  return {ErrorCode::kUnavailable, message};
-}
-
-bool ReplicaSet::is_permanent_error(const Error& error, size_t node,
-                                    NodeMask& denying_nodes) const {
-  // A node with peers repairs its store.
-  if (error.get_code() == ErrorCode::kCorruptData) return get_node_count() == 1;
-  if (error.get_code() == ErrorCode::kPermissionDenied) {
-    denying_nodes |= 1U << node;
-    return std::string_view(error.what()) == kStaleEpochMessage ||
-           get_node_count() - std::popcount(denying_nodes) < get_majority_count(get_node_count());
-  }
-  return error.get_code() == ErrorCode::kInvalidInput || error.get_code() == ErrorCode::kNotFound;
-}
-
 LedgerClient::LedgerClient(EventLoop& loop, Transport& transport, LedgerClientOptions options)
-    : replicas_(std::make_unique<ReplicaSet>(loop, transport, std::move(options))) {}
+    : groups_(std::make_unique<ReplicaGroups>(loop, transport, std::move(options))) {}
 
 LedgerClient::~LedgerClient() = default;
 
-EventLoop& LedgerClient::get_loop() const { return replicas_->scope.get_loop(); }
+EventLoop& LedgerClient::get_loop() const { return groups_->scope.get_loop(); }
+
+void LedgerClient::update_storage_map(const StorageMap& map) { groups_->update_map(map); }
+
+const StorageMap& LedgerClient::get_storage_map() const { return groups_->get_map(); }
+
+// The list of a run only grows, so the placements of two coordinators can be merged.
+void LedgerClient::update_placement(const StoragePlacement& placement) {
+  groups_->update_map(placement.map);
+  if (groups_->groups_by_run.size() > kMaxPlacedRunCount) groups_->groups_by_run.clear();
+  for (const auto& [run_id, numbers] : placement.groups_by_run) {
+    GroupNumbers& known_numbers = groups_->groups_by_run[run_id];
+    known_numbers = merge_group_numbers(known_numbers, numbers);
+  }
+}
 
 std::optional<int64_t> LedgerClient::get_overload_time_ms() const {
-  return replicas_->overload_time_ms;
+  std::optional<int64_t> time_ms;
+  for (const uint32_t number : groups_->list_groups(GroupState::kActive)) {
+    time_ms = std::max(time_ms, groups_->get_replicas(number).overload_time_ms);
+  }
+  return time_ms;
 }
 
 void LedgerClient::put_chunk(std::string chunk_bytes, Callback<> on_done) {
@@ -124,40 +106,16 @@ void LedgerClient::put_chunk(std::string chunk_bytes, Callback<> on_done) {
 }
 
 void LedgerClient::put_chunks(std::vector<std::string> chunks, Callback<> on_done) {
-  write_chunks(std::move(chunks), /*is_write_back=*/false, std::move(on_done));
-}
-
-void LedgerClient::write_back_chunk(std::string chunk_bytes, Callback<> on_done) {
-  write_chunks({std::move(chunk_bytes)}, /*is_write_back=*/true, std::move(on_done));
-}
-
-void LedgerClient::write_chunks(std::vector<std::string> chunks, bool is_write_back,
-                                Callback<> on_done) {
-  replicas_->scope.run_blocking_task<ChunkRequest>(
-      [chunks = std::move(chunks), is_write_back, run_ids = replicas_->reserve_run_ids] {
-        return make_chunk_request(chunks, is_write_back, run_ids);
-      },
-      [this, on_done = std::move(on_done)](Result<ChunkRequest> result) {
-        if (!result.is_ok()) return on_done(result.get_error());
-        ChunkRequest& request = result.get_value();
-        const auto on_written = [on_done, run_id = request.run_id,
-                                 ids = std::move(request.chunk_ids)](const Result<>& written) {
-          for (const ObjectId& id : ids) {
-            if (written.is_ok()) log_info("chunk acknowledged", {{"run", run_id}, {"chunk", id}});
-          }
-          on_done(written);
-        };
-        write_to_quorum(*replicas_, std::move(request.write), on_written);
-      });
+  write_chunks(*groups_, std::move(chunks), /*write_back_group=*/std::nullopt, std::move(on_done));
 }
 
 void LedgerClient::get_chunk(const std::string& run_id, const ObjectId& chunk_id,
-                             Callback<std::string> on_bytes) {
-  fetch_objects(*replicas_, run_id, {chunk_id},
-                [on_bytes = std::move(on_bytes)](Result<std::vector<FetchedObject>> objects) {
-                  if (!objects.is_ok()) return on_bytes(objects.get_error());
-                  on_bytes(std::move(objects.get_value().front().content));
-                });
+                             const Callback<std::string>& on_bytes) {
+  get_chunks(run_id, {chunk_id},
+             chain_callback<std::vector<std::string>>(on_bytes,
+                                                      [on_bytes](std::vector<std::string> chunks) {
+                                                        on_bytes(std::move(chunks.front()));
+                                                      }));
 }
 
 void LedgerClient::get_chunks(const std::string& run_id, std::vector<ObjectId> chunk_ids,
@@ -168,52 +126,63 @@ void LedgerClient::get_chunks(const std::string& run_id, std::vector<ObjectId> c
     for (FetchedObject& object : objects) chunks.push_back(std::move(object.content));
     on_chunks(std::move(chunks));
   };
-  fetch_objects(*replicas_, run_id, std::move(chunk_ids),
+  fetch_objects(*groups_, run_id, std::move(chunk_ids),
                 chain_callback<std::vector<FetchedObject>>(std::move(on_chunks), on_objects),
                 spreads_load);
 }
 
-void LedgerClient::copy_chunks(const ChunkCopy& copy, Callback<> on_done) {
-  const auto requests =
-      std::make_shared<std::vector<v1::CopyChunksRequest>>(make_copy_requests(copy));
-  const auto send_request = [this, requests](size_t index, Callback<> on_copied) {
-    write_to_quorum(*replicas_,
-                    {storage_methods::kCopyChunks.path, (*requests)[index].SerializeAsString()},
-                    std::move(on_copied));
-  };
-  run_operations(replicas_->block_uploads, requests->size(), send_request, std::move(on_done));
+void LedgerClient::copy_chunks(const ChunkCopy& copy, const Callback<GroupNumbers>& on_groups) {
+  if (std::ranges::all_of(copy.source_groups,
+                          std::bind_front(&ReplicaGroups::has_group, groups_.get()))) {
+    return copy_within_groups(*groups_, copy, on_groups);
+  }
+  groups_->refresh_map(chain_callback(
+      on_groups, [=, this](std::monostate) { copy_within_groups(*groups_, copy, on_groups); }));
 }
 
 void LedgerClient::set_reserve_access(const std::string& run_id, bool may_use_reserve) {
-  replicas_->reserve_run_ids.erase(run_id);
-  if (may_use_reserve) replicas_->reserve_run_ids.insert(run_id);
+  groups_->reserve_run_ids.erase(run_id);
+  if (may_use_reserve) groups_->reserve_run_ids.insert(run_id);
 }
 
 void LedgerClient::delete_run(const std::string& run_id, Callback<> on_done) {
   v1::DeleteStoredRunRequest request;
   request.set_run_id(run_id);
-  write_to_quorum(*replicas_, {storage_methods::kDeleteRun.path, request.SerializeAsString()},
-                  std::move(on_done));
+  const GroupNumbers numbers = groups_->list_groups(GroupState::kClosed);
+  const Callback<> on_group = join_callbacks(numbers.size(), std::move(on_done));
+  for (const uint32_t number : numbers) {
+    write_to_quorum(groups_->get_replicas(number),
+                    {storage_methods::kDeleteRun.path, request.SerializeAsString()}, on_group);
+  }
 }
 
 void LedgerClient::get_storage_status(Callback<std::vector<StorageStatus>> on_status,
-                                      uint64_t max_retained_bytes) {
+                                      StorageQuery query) {
   v1::StorageStatusRequest request;
-  request.set_max_retained_bytes(max_retained_bytes);
-  const auto statuses = std::make_shared<std::vector<StorageStatus>>(replicas_->get_node_count());
+  request.set_max_retained_bytes(query.max_retained_bytes);
+  request.set_omits_runs(query.omits_runs);
+  const auto statuses = std::make_shared<std::vector<StorageStatus>>();
+  for (const uint32_t number : groups_->list_groups(GroupState::kRetired)) {
+    for (const std::string& name : groups_->get_replicas(number).node_names) {
+      statuses->push_back({.node_name = name,
+                           .group_number = number,
+                           .group_state = get_storage_map().get_state(number)});
+    }
+  }
   const Callback<> on_node = join_callbacks(
       statuses->size(),
       [statuses, on_status = std::move(on_status)](const Result<>&) { on_status(*statuses); });
-  for (size_t node = 0; node < statuses->size(); ++node) {
-    const std::string& name = replicas_->node_names[node];
-    const auto on_response = [=](Result<v1::StorageStatusResponse> response) {
-      (*statuses)[node] =
-          response.is_ok() ? storage_methods::convert_status(name, response.get_value())
-                           : StorageStatus{.node_name = name, .error = response.get_error().what()};
+  for (StorageStatus& status : *statuses) {
+    const auto on_response = [&status, on_node](Result<v1::StorageStatusResponse> response) {
+      if (response.is_ok()) {
+        storage_methods::copy_status(response.get_value(), status);
+      } else {
+        status.error = response.get_error().what();
+      }
       on_node(std::monostate());
     };
-    call_method(replicas_->transport, name, storage_methods::kGetStatus, request, kStatusTimeoutMs,
-                replicas_->scope.bind_callback(on_response));
+    call_method(groups_->transport, status.node_name, storage_methods::kGetStatus, request,
+                kStatusTimeoutMs, groups_->scope.bind_callback(on_response));
   }
 }
 

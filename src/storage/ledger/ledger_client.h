@@ -23,9 +23,13 @@ inline constexpr std::string_view kOverloadMessage = "overloaded";
 using ObjectId = std::string;
 
 struct LedgerClientOptions {
-  std::vector<std::string> storage_node_names;  // In the same order as on the storage nodes.
+  // The first storage group, in the same order as on its nodes.
+  std::vector<std::string> storage_node_names;
   // Each quorum write or read is retried with backoff for this long, then fails with kUnavailable.
   int64_t timeout_ms = 10'000;
+  // Yields a map with every change from before the call. If unset, update_storage_map must have
+  // received the current one.
+  std::function<void(Callback<StorageMap>)> read_storage_map;
 };
 
 // Chunks of one run, to be stored with the same records under a program of another run.
@@ -34,9 +38,15 @@ struct ChunkCopy {
   std::vector<std::pair<ObjectId, uint64_t>> chunk_sizes;  // The ID and size in bytes of each.
   std::string target_run_id;
   uint32_t target_program_index = 0;
+  GroupNumbers source_groups;  // Those that the source run lists.
 };
 
-class ReplicaSet;
+struct StorageQuery {
+  uint64_t max_retained_bytes = 0;  // The limit with which the caller compares retained_bytes.
+  bool omits_runs = false;
+};
+
+class ReplicaGroups;
 
 // Quorum access to the storage nodes. Every operation is idempotent. Callbacks run on the loop,
 // never before the call returns and never after the client is destroyed.
@@ -45,21 +55,26 @@ class LedgerClient {
   LedgerClient(EventLoop& loop, Transport& transport, LedgerClientOptions options);
   ~LedgerClient();
 
-  // Succeeds once a majority has synced the chunk in one epoch. Only kUnavailable is worth a retry:
-  // kNotFound means that the run was deleted, and kInvalidInput that the chunk is invalid.
+  // Both ignore what is older than this client knows.
+  void update_storage_map(const StorageMap& map);
+  void update_placement(const StoragePlacement& placement);
+  const StorageMap& get_storage_map() const;
+
+  // Succeeds once a majority of one of the run's groups has synced the chunk in one epoch. Without
+  // a placement for the run, that is the first group. Only kUnavailable is worth a retry: kNotFound
+  // means that the run was deleted, and kInvalidInput that the chunk is invalid.
   void put_chunk(std::string chunk_bytes, Callback<> on_done);
   // The same for one or more chunks of one run, in one write.
   void put_chunks(std::vector<std::string> chunks, Callback<> on_done);
-  // The same for a reader's copy of a stored chunk, which overtakes the run's queued uploads.
-  void write_back_chunk(std::string chunk_bytes, Callback<> on_done);
   void get_chunk(const std::string& run_id, const ObjectId& chunk_id,
-                 Callback<std::string> on_bytes);
+                 const Callback<std::string>& on_bytes);
   // Fails with kNotFound if one of the chunks is not stored. Concurrent reads of bulk data should
   // set `spreads_load`, which first asks the node with the fewest unanswered reads.
   void get_chunks(const std::string& run_id, std::vector<ObjectId> chunk_ids,
                   Callback<std::vector<std::string>> on_chunks, bool spreads_load = false);
-  // The storage nodes copy the chunks themselves. `on_done` may run before this returns.
-  void copy_chunks(const ChunkCopy& copy, Callback<> on_done);
+  // The storage nodes copy the chunks themselves. Yields the groups that the target run must list,
+  // possibly before it returns. With several groups, it omits the chunks of those that refuse them.
+  void copy_chunks(const ChunkCopy& copy, const Callback<GroupNumbers>& on_groups);
 
   // Stores `bytes` until every run that put them is deleted. Uploads only the missing blocks.
   void put_artifact(const std::string& run_id, std::string bytes,
@@ -79,10 +94,9 @@ class LedgerClient {
   // Permanently deletes the run's chunks, and the artifacts that no other run references.
   void delete_run(const std::string& run_id, Callback<> on_done);
 
-  // Queries each node once. Never fails: a node that does not answer is reported as unreachable.
-  // `max_retained_bytes` is the limit with which the caller compares retained_bytes, if any.
-  void get_storage_status(Callback<std::vector<StorageStatus>> on_status,
-                          uint64_t max_retained_bytes = 0);
+  // Queries each node once, except those of erased groups. Never fails: a node that does not answer
+  // is reported as unreachable.
+  void get_storage_status(Callback<std::vector<StorageStatus>> on_status, StorageQuery query = {});
 
   // When a write last lacked a majority only because nodes were overloaded.
   std::optional<int64_t> get_overload_time_ms() const;
@@ -92,10 +106,9 @@ class LedgerClient {
  private:
   friend class CatalogClient;
   friend class ChunkFeed;
+  friend class GroupDrain;
 
-  void write_chunks(std::vector<std::string> chunks, bool is_write_back, Callback<> on_done);
-
-  std::unique_ptr<ReplicaSet> replicas_;
+  std::unique_ptr<ReplicaGroups> groups_;
 };
 
 }  // namespace heddle

@@ -1,9 +1,22 @@
 #include "storage/ledger/object.h"
 
+#include <charconv>
+
 #include "base/hash.h"
 #include "search/chunk/chunk.h"
 
 namespace heddle {
+
+ObjectKey parse_object_key(std::string_view id) {
+  constexpr size_t kWordDigitCount = 16;
+  ObjectKey key;
+  for (uint64_t* word : {&key.first, &key.second}) {
+    const std::string_view digits = id.substr(0, kWordDigitCount);
+    std::from_chars(digits.begin(), digits.end(), *word, 16);
+    id.remove_prefix(digits.size());
+  }
+  return key;
+}
 
 // The index starts with a hash that binds the block IDs to the artifact ID.
 std::string encode_block_index(const ObjectId& artifact_id,

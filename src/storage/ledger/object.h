@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "storage/ledger/ledger_client.h"
@@ -19,6 +20,10 @@ enum class ObjectKind : uint32_t {
   kBlock = 1,       // A part of an artifact, or a whole artifact of at most kBlockBytes.
   kBlockIndex = 2,  // The block IDs of a larger artifact. It has the ID of the artifact.
 };
+
+// The leading 128 bits of an ID, for large sets.
+using ObjectKey = std::pair<uint64_t, uint64_t>;
+ObjectKey parse_object_key(std::string_view id);
 
 std::string encode_block_index(const ObjectId& artifact_id, const std::vector<ObjectId>& block_ids);
 // `content` must be intact.

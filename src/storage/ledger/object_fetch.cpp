@@ -1,7 +1,9 @@
+// Reads objects by their IDs. No reader knows which group has an object, so all groups are asked at
+// once, and each supplies those that it has.
 #include <fmt/core.h>
 
 #include "search/schedule/binary_codec.h"
-#include "storage/ledger/replica_set.h"
+#include "storage/ledger/replica_groups.h"
 #include "storage/ledger/storage_methods.h"
 
 namespace heddle {
@@ -14,38 +16,64 @@ constexpr int64_t kMaxHedgeDelayMs = 3'000;
 constexpr int64_t kDefaultHedgeDelayMs = 250;
 
 struct FetchedBatch {
-  std::vector<FetchedObject> objects;
+  std::vector<std::pair<ObjectId, FetchedObject>> objects;
   bool is_caught_up = false;
+  bool is_retired = false;
 };
 
 FetchedBatch verify_batch(const v1::GetObjectsRequest& request, const std::string& response_bytes) {
   auto response = std::move(parse_message<v1::GetObjectsResponse>(response_bytes).get_value());
-  require_valid(response.objects_size() <= request.ids_size(), "a response has too many objects");
-  FetchedBatch batch{.is_caught_up = response.is_caught_up()};
-  for (int index = 0; index < response.objects_size(); ++index) {
-    v1::StorageObject& object = *response.mutable_objects(index);
+  FetchedBatch batch{.is_caught_up = response.is_caught_up(), .is_retired = response.is_retired()};
+  auto next_id = request.ids().begin();
+  for (v1::StorageObject& object : *response.mutable_objects()) {
+    next_id = std::find(next_id, request.ids().end(), object.id());
+    require_valid(next_id != request.ids().end(),
+                  "a response has an object that was not requested");
     const auto kind = static_cast<ObjectKind>(object.kind());
-    require_valid(is_object_intact(kind, request.ids(index), object.content()),
+    require_valid(is_object_intact(kind, object.id(), object.content()),
                   "a received object does not match its ID");
-    batch.objects.push_back({kind, std::move(*object.mutable_content())});
+    batch.objects.push_back({object.id(), {kind, std::move(*object.mutable_content())}});
   }
   return batch;
 }
 
-// Each round asks the nodes in turn for the remaining objects, until one supplies some.
+// What the fetches of the groups share.
+struct FetchState {
+  std::string run_id;
+  std::vector<ObjectId> ids;  // An ID may occur repeatedly.
+  bool spreads_load = false;
+  Callback<std::vector<FetchedObject>> on_objects;  // Null once the fetch has finished.
+  std::set<ObjectId> missing_ids{ids.begin(), ids.end()};
+  std::map<ObjectId, FetchedObject> objects_by_id;
+  size_t running_group_count = 0;
+  std::optional<Error> error;  // Why a group could not tell that it lacks the missing objects.
+
+  void finish_group() {
+    if (!on_objects || (--running_group_count > 0 && !missing_ids.empty())) return;
+    const auto on_result = std::exchange(on_objects, nullptr);
+    if (!missing_ids.empty())
+      return on_result(error.value_or(make_absence_error(*missing_ids.begin())));
+    std::vector<FetchedObject> objects;
+    std::map<std::string_view, size_t> first_indexes;
+    for (const ObjectId& id : ids) {
+      const auto [first, is_first] = first_indexes.emplace(id, objects.size());
+      objects.push_back(is_first ? std::move(objects_by_id.at(id)) : objects[first->second]);
+    }
+    on_result(std::move(objects));
+  }
+
+  static Error make_absence_error(const ObjectId& id) {
+    return {ErrorCode::kNotFound, fmt::format("object {} is not stored", id)};
+  }
+};
+
+// Each round asks the nodes of one group in turn for the missing objects, until one supplies some.
 class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
  public:
-  ObjectFetch(ReplicaSet& replicas, std::string run_id, std::vector<ObjectId> ids,
-              Callback<std::vector<FetchedObject>> on_objects, bool spreads_load)
-      : replicas_(replicas),
-        run_id_(std::move(run_id)),
-        ids_(std::move(ids)),
-        on_objects_(std::move(on_objects)),
-        spreads_load_(spreads_load),
-        errors_(replicas.get_node_count()) {}
+  ObjectFetch(ReplicaSet& replicas, std::shared_ptr<FetchState> state)
+      : replicas_(replicas), state_(std::move(state)), errors_(replicas.get_node_count()) {}
 
   void fetch_remainder() {
-    if (objects_.size() == ids_.size()) return finish_fetch(std::move(objects_));
     deadline_ms_ = replicas_.get_time_ms() + replicas_.timeout_ms;
     start_round();
   }
@@ -55,9 +83,11 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
     uint64_t number = 0;
     size_t first_node = 0;
     int64_t start_time_ms = 0;
+    std::shared_ptr<const v1::GetObjectsRequest> request;
     size_t asked_count = 0;
     size_t failed_count = 0;
-    size_t absent_count = 0;  // Caught-up nodes that lack the next object.
+    size_t absent_count = 0;  // Caught-up nodes that lack all requested objects.
+    bool has_retired_node = false;
   };
 
   // A node that hangs accumulates unanswered reads, so it is rarely chosen.
@@ -65,25 +95,29 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
     const std::vector<size_t>& counts = replicas_.unanswered_read_counts;
     const auto least_busy = std::ranges::min_element(counts);
     const size_t preferred = replicas_.preferred_node_index;
-    return spreads_load_ && *least_busy < counts[preferred] ? least_busy - counts.begin()
-                                                            : preferred;
+    return state_->spreads_load && *least_busy < counts[preferred] ? least_busy - counts.begin()
+                                                                   : preferred;
   }
 
   void start_round() {
-    round_ = {round_.number + 1, choose_first_node(), replicas_.get_time_ms()};
+    const auto request = std::make_shared<v1::GetObjectsRequest>();
+    request->set_run_id(state_->run_id);
+    request->set_skips_absent(true);
+    for (auto id = state_->missing_ids.upper_bound(last_absent_id_);
+         id != state_->missing_ids.end() &&
+         request->ids_size() < storage_methods::kMaxRequestedObjectCount;
+         ++id) {
+      request->add_ids(*id);
+    }
+    if (request->ids().empty()) return finish_fetch(std::nullopt);
+    round_ = {round_.number + 1, choose_first_node(), replicas_.get_time_ms(), request};
     ask_next_node();
   }
 
   void ask_next_node() {
-    if (round_.asked_count == replicas_.get_node_count()) return;
+    if (round_.asked_count == replicas_.get_node_count() || !state_->on_objects) return;
     const size_t node = (round_.first_node + round_.asked_count++) % replicas_.get_node_count();
-    const auto request = std::make_shared<v1::GetObjectsRequest>();
-    request->set_run_id(run_id_);
-    for (size_t index = objects_.size();
-         index < ids_.size() && request->ids_size() < storage_methods::kMaxRequestedObjectCount;
-         ++index) {
-      request->add_ids(ids_[index]);
-    }
+    const std::shared_ptr<const v1::GetObjectsRequest> request = round_.request;
     const auto self = shared_from_this();
     const Callback<FetchedBatch> on_batch = [self, node,
                                              round = round_](Result<FetchedBatch> batch) {
@@ -95,7 +129,7 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
     ++replicas_.unanswered_read_counts[node];
     replicas_.transport.send_request(
         replicas_.node_names[node],
-        (run_id_.empty() ? storage_methods::kGetBlocks : storage_methods::kGetChunks).path,
+        (state_->run_id.empty() ? storage_methods::kGetBlocks : storage_methods::kGetChunks).path,
         request->SerializeAsString(), replicas_.timeout_ms,
         replicas_.scope.bind_callback([self, node, request, on_batch](Result<std::string> bytes) {
           --self->replicas_.unanswered_read_counts[node];
@@ -131,17 +165,24 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
   void handle_batch(size_t node, Result<FetchedBatch> batch) {
     if (batch.is_ok() && !batch.get_value().objects.empty()) {
       replicas_.preferred_node_index = node;
-      std::ranges::move(batch.get_value().objects, std::back_inserter(objects_));
+      for (auto& [id, object] : batch.get_value().objects) {
+        if (state_->missing_ids.erase(id) > 0) state_->objects_by_id[id] = std::move(object);
+      }
       return fetch_remainder();
     }
     if (!batch.is_ok() && replicas_.is_permanent_error(batch.get_error(), node, denying_nodes_)) {
       return finish_fetch(batch.get_error());
     }
-    const std::string absence = fmt::format("object {} is not stored", ids_[objects_.size()]);
-    errors_[node] = batch.is_ok() ? absence : batch.get_error().what();
-    if (batch.is_ok() && batch.get_value().is_caught_up &&
-        ++round_.absent_count == get_majority_count(replicas_.get_node_count())) {
-      return finish_fetch(Error(ErrorCode::kNotFound, absence));
+    errors_[node] =
+        (batch.is_ok() ? FetchState::make_absence_error(round_.request->ids(0)) : batch.get_error())
+            .what();
+    if (batch.is_ok() && batch.get_value().is_caught_up) {
+      round_.has_retired_node |= batch.get_value().is_retired;
+      if (++round_.absent_count == get_majority_count(replicas_.get_node_count())) {
+        if (round_.has_retired_node) state_->error = make_moved_objects_error(replicas_);
+        last_absent_id_ = *round_.request->ids().rbegin();
+        return fetch_remainder();
+      }
     }
     if (++round_.failed_count < replicas_.get_node_count()) return ask_next_node();
     if (replicas_.get_time_ms() >= deadline_ms_) {
@@ -151,17 +192,15 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
                               [self = shared_from_this()] { self->start_round(); });
   }
 
-  void finish_fetch(Result<std::vector<FetchedObject>> result) {
+  void finish_fetch(std::optional<Error> error) {
     ++round_.number;
-    std::exchange(on_objects_, nullptr)(std::move(result));
+    if (error) state_->error = std::move(error);
+    state_->finish_group();
   }
 
   ReplicaSet& replicas_;
-  const std::string run_id_;
-  const std::vector<ObjectId> ids_;
-  Callback<std::vector<FetchedObject>> on_objects_;
-  const bool spreads_load_;
-  std::vector<FetchedObject> objects_;
+  const std::shared_ptr<FetchState> state_;
+  ObjectId last_absent_id_;  // The group lacks the missing objects up to this ID.
   std::vector<std::string> errors_;
   NodeMask denying_nodes_ = 0;
   Round round_;
@@ -169,13 +208,42 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
   uint32_t retry_count_ = 0;
 };
 
+void fetch_from_groups(const std::vector<ReplicaSet*>& groups, FetchState request) {
+  const auto state = std::make_shared<FetchState>(std::move(request));
+  state->running_group_count = groups.size();
+  for (ReplicaSet* replicas : groups) {
+    replicas->scope.post_task(
+        0, [fetch = std::make_shared<ObjectFetch>(*replicas, state)] { fetch->fetch_remainder(); });
+  }
+}
+
 }  // namespace
 
 void fetch_objects(ReplicaSet& replicas, const std::string& run_id, std::vector<ObjectId> ids,
+                   Callback<std::vector<FetchedObject>> on_objects) {
+  fetch_from_groups({&replicas}, {run_id, std::move(ids), false, std::move(on_objects)});
+}
+
+// An absence counts only under the current map, since a newer one may have a further group.
+void fetch_objects(ReplicaGroups& groups, const std::string& run_id, std::vector<ObjectId> ids,
                    Callback<std::vector<FetchedObject>> on_objects, bool spreads_load) {
-  replicas.scope.post_task(0, [fetch = std::make_shared<ObjectFetch>(
-                                   replicas, run_id, std::move(ids), std::move(on_objects),
-                                   spreads_load)] { fetch->fetch_remainder(); });
+  std::vector<ReplicaSet*> holders;
+  for (const uint32_t number : groups.list_groups(GroupState::kClosed)) {
+    holders.push_back(&groups.get_replicas(number));
+  }
+  const auto on_result =
+      [&groups, run_id, ids, on_objects = std::move(on_objects), spreads_load,
+       version = groups.get_map().version](Result<std::vector<FetchedObject>> objects) {
+        const bool is_absent =
+            !objects.is_ok() && objects.get_error().get_code() == ErrorCode::kNotFound;
+        if (objects.is_ok() || (!is_absent && version == 0)) return on_objects(std::move(objects));
+        groups.refresh_map([=, &groups, error = objects.get_error()](const Result<>& refreshed) {
+          if (groups.get_map().version != version)
+            return fetch_objects(groups, run_id, ids, on_objects, spreads_load);
+          on_objects(is_absent && !refreshed.is_ok() ? refreshed.get_error() : error);
+        });
+      };
+  fetch_from_groups(holders, {run_id, std::move(ids), spreads_load, on_result});
 }
 
 }  // namespace heddle

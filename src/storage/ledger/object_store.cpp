@@ -338,6 +338,7 @@ v1::GetObjectsResponse ObjectStore::read_objects(const v1::GetObjectsRequest& re
   for (const ObjectId& id : request.ids()) {
     const std::optional<std::string> value =
         request.run_id().empty() ? disk_->read_value("b" + id) : read_chunk(request.run_id(), id);
+    if (!value && request.skips_absent()) continue;
     if (!value) break;
     *response.add_objects() = decode_stored_object(id, *value);
     if (request.includes_summaries()) {

@@ -9,12 +9,17 @@ namespace {
 // A node that is this far behind gets no more writes until it answers. Repair supplies the rest.
 constexpr uint64_t kMaxUnansweredWriteBytes = uint64_t{32} << 20;
 constexpr uint64_t kRequestOverheadBytes = 8192;
+// A write that some nodes have taken is stored twice if it moves to another group, so a short
+// overload is waited out.
+constexpr int64_t kMinFailoverAgeMs = 500;
 
 class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
  public:
-  QuorumWrite(ReplicaSet& replicas, QuorumRequest request, Callback<> on_done)
+  QuorumWrite(ReplicaSet& replicas, std::shared_ptr<const QuorumRequest> request,
+              std::function<bool()> has_alternative, Callback<> on_done)
       : replicas_(replicas),
         request_(std::move(request)),
+        has_alternative_(std::move(has_alternative)),
         on_done_(std::move(on_done)),
         start_time_ms_(replicas.get_time_ms()),
         deadline_ms_(start_time_ms_ + replicas.timeout_ms),
@@ -29,7 +34,7 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
     const bool repeats_all = is_majority(acknowledged_nodes_);
     const NodeMask skipped_nodes = pending_nodes_ | (repeats_all ? 0 : acknowledged_nodes_);
     for (size_t node = 0; node < epochs_.size(); ++node) {
-      if ((skipped_nodes >> node & 1) == 0) send_message(node, request_.message);
+      if ((skipped_nodes >> node & 1) == 0) send_message(node, request_->message);
     }
   }
 
@@ -41,8 +46,11 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
   bool has_timed_out() const {
     if (waiting_nodes_ != 0) return false;
     const int64_t now_ms = replicas_.get_time_ms();
-    return now_ms >= deadline_ms_ ||
-           (now_ms - start_time_ms_ >= request_.error_timeout_ms && is_majority(failed_nodes_));
+    if (now_ms >= deadline_ms_) return true;
+    const int64_t age_ms = now_ms - start_time_ms_;
+    return is_majority(failed_nodes_) &&
+           (age_ms >= request_->error_timeout_ms ||
+            (age_ms >= kMinFailoverAgeMs && has_alternative_ && has_alternative_()));
   }
 
   void send_message(size_t node, const std::string& message) {
@@ -55,7 +63,7 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
     pending_nodes_ |= 1U << node;
     if (errors_[node].empty()) errors_[node] = "no response";
     replicas_.transport.send_request(
-        replicas_.node_names[node], request_.path, message,
+        replicas_.node_names[node], request_->path, message,
         std::max<int64_t>(deadline_ms_ - replicas_.get_time_ms(), replicas_.timeout_ms / 10),
         replicas_.scope.bind_callback(
             [self = shared_from_this(), node, byte_count](Result<std::string> bytes) {
@@ -99,11 +107,11 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
   }
 
   void send_content(size_t node) {
-    if (is_uploading_ || !on_done_) return send_message(node, request_.message_with_content);
+    if (is_uploading_ || !on_done_) return send_message(node, request_->message_with_content);
     pending_nodes_ |= 1U << node;
     if (std::exchange(waiting_nodes_, waiting_nodes_ | 1U << node) != 0) return;
     replicas_.content_uploads.add_upload(
-        request_.message_with_content.size(),
+        request_->message_with_content.size(),
         [self = shared_from_this()](bool follows_failure) { self->start_upload(follows_failure); });
   }
 
@@ -124,7 +132,7 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
 
   void finish_upload(bool has_failed) {
     const bool was_fast = replicas_.get_time_ms() - start_time_ms_ < replicas_.timeout_ms / 5;
-    replicas_.content_uploads.finish_upload(request_.message_with_content.size(), was_fast,
+    replicas_.content_uploads.finish_upload(request_->message_with_content.size(), was_fast,
                                             has_failed);
   }
 
@@ -143,8 +151,9 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
   }
 
   ReplicaSet& replicas_;
-  const QuorumRequest request_;
-  Callback<> on_done_;  // Null once the write has finished.
+  const std::shared_ptr<const QuorumRequest> request_;
+  const std::function<bool()> has_alternative_;  // May be null.
+  Callback<> on_done_;                           // Null once the write has finished.
   int64_t start_time_ms_;
   int64_t deadline_ms_;
   NodeMask waiting_nodes_ = 0;  // They need the content, which waits for room in the window.
@@ -162,7 +171,15 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
 }  // namespace
 
 void write_to_quorum(ReplicaSet& replicas, QuorumRequest request, Callback<> on_done) {
-  std::make_shared<QuorumWrite>(replicas, std::move(request), std::move(on_done))->send_round();
+  write_to_quorum(replicas, std::make_shared<const QuorumRequest>(std::move(request)), nullptr,
+                  std::move(on_done));
+}
+
+void write_to_quorum(ReplicaSet& replicas, std::shared_ptr<const QuorumRequest> request,
+                     std::function<bool()> has_alternative, Callback<> on_done) {
+  std::make_shared<QuorumWrite>(replicas, std::move(request), std::move(has_alternative),
+                                std::move(on_done))
+      ->send_round();
 }
 
 }  // namespace heddle

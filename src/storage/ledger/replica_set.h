@@ -1,8 +1,7 @@
-// The state that the operations of one LedgerClient share, and those operations.
+// What a LedgerClient knows of the nodes of one storage group, and its writes to them.
 #pragma once
 
 #include <algorithm>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -15,7 +14,8 @@ namespace heddle {
 
 class ReplicaSet {
  public:
-  ReplicaSet(EventLoop& loop, Transport& transport, LedgerClientOptions options);
+  ReplicaSet(EventLoop& loop, Transport& transport, uint32_t group_number,
+             std::vector<std::string> node_names, int64_t timeout_ms);
 
   size_t get_node_count() const { return node_names.size(); }
   int64_t get_time_ms() const { return scope.get_loop().get_monotonic_time_ms(); }
@@ -33,6 +33,7 @@ class ReplicaSet {
   bool is_permanent_error(const Error& error, size_t node, NodeMask& denying_nodes) const;
 
   Transport& transport;
+  const uint32_t group_number;
   const std::vector<std::string> node_names;
   const int64_t timeout_ms;
   std::vector<uint64_t> unanswered_write_bytes;  // By node.
@@ -40,9 +41,8 @@ class ReplicaSet {
   size_t preferred_node_index;                   // The node that answered the last read first.
   std::optional<int64_t> peak_read_time_ms;      // A decaying maximum over the recent reads.
   std::optional<int64_t> overload_time_ms;       // See LedgerClient::get_overload_time_ms.
-  std::set<std::string> reserve_run_ids;         // See LedgerClient::set_reserve_access.
-  OperationQueue block_uploads;
-  OperationQueue block_downloads;
+  size_t running_write_count = 0;                // Of those that could have gone to another group.
+  std::optional<int64_t> write_failure_time_ms;  // Of the last such write, if it has failed.
   UploadWindow content_uploads;
   TaskScope scope;
 };
@@ -58,15 +58,8 @@ struct QuorumRequest {
 // Sends `request` to all nodes, and succeeds once a majority has acknowledged it in one epoch.
 void write_to_quorum(ReplicaSet& replicas, QuorumRequest request, Callback<> on_done);
 
-struct FetchedObject {
-  ObjectKind kind = ObjectKind::kChunk;
-  std::string content;
-};
-
-// Reads and verifies the chunks of `run_id`, or artifact objects if it is empty, from any nodes
-// that have them. Fails with kNotFound if a caught-up majority lacks one. Concurrent fetches of
-// bulk data should set `spreads_load`, which first asks the node with the fewest unanswered reads.
-void fetch_objects(ReplicaSet& replicas, const std::string& run_id, std::vector<ObjectId> ids,
-                   Callback<std::vector<FetchedObject>> on_objects, bool spreads_load = false);
+// The same. While a majority refuses the request, the write fails early if `has_alternative` holds.
+void write_to_quorum(ReplicaSet& replicas, std::shared_ptr<const QuorumRequest> request,
+                     std::function<bool()> has_alternative, Callback<> on_done);
 
 }  // namespace heddle

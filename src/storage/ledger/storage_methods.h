@@ -26,7 +26,7 @@ inline constexpr ListMethod<v1::ListChunksResponse> kListChunks{"/heddle.v1.Stor
                                                                 kReaderRoles};
 // Lists all objects without summaries, during recovery too.
 inline constexpr ListMethod<v1::ListEntriesResponse> kListObjects{"/heddle.v1.Storage/ListObjects",
-                                                                  kStorageRole};
+                                                                  kStorageRole | kCoordinatorRole};
 inline constexpr Method<v1::ExchangeEpochRequest, v1::ExchangeEpochResponse> kExchangeEpoch{
     "/heddle.v1.Storage/ExchangeEpoch", kStorageRole};
 inline constexpr Method<v1::DeleteStoredRunRequest, v1::PutObjectResponse> kDeleteRun{
@@ -41,7 +41,11 @@ inline constexpr Method<v1::ListCatalogRequest, v1::ListCatalogResponse> kListCa
 // The most IDs in one GetObjectsRequest.
 inline constexpr int kMaxRequestedObjectCount = 256;
 
-StorageStatus convert_status(const std::string& node_name,
-                             const v1::StorageStatusResponse& response);
+// A node of a further group stores its GroupState in its own catalog, as the write number of this
+// key. Recovery then restores it like any record.
+inline constexpr char kGroupStateKey[] = "group_state";
+
+// Sets the members of `status` that a node reports.
+void copy_status(const v1::StorageStatusResponse& response, StorageStatus& status);
 
 }  // namespace heddle::storage_methods

@@ -17,6 +17,7 @@ namespace heddle {
 namespace {
 
 constexpr int64_t kReopenDelayMs = 1'000;
+constexpr int64_t kErasureIntervalMs = 500;
 // Coordinators give up on a write after 4 s.
 constexpr int64_t kHungWriteTimeoutMs = 5'000;
 constexpr size_t kMaxDeferredRequests = 256;
@@ -64,10 +65,13 @@ class StorageNode::Service {
     register_method(storage_methods::kPutCatalog, &Service::put_catalog);
     register_method(storage_methods::kListCatalog, &Service::list_catalog);
     open_store(/*is_damaged=*/false);
+    if (options_.group_number != kFirstGroupNumber) erase_runs_periodically();
   }
 
   StorageStatus get_status() const {
-    return storage_methods::convert_status(options_.node_name, make_status_response());
+    StorageStatus status{.node_name = options_.node_name, .group_number = options_.group_number};
+    storage_methods::copy_status(make_status_response(), status);
+    return status;
   }
 
   void check_free_space() const {
@@ -85,6 +89,7 @@ class StorageNode::Service {
     std::optional<CatalogReplica> catalog;
     std::list<PeerMerger> mergers;
     std::optional<OriginCheck> origin_check;
+    bool is_erasing = false;
   };
 
   // What an incarnation had synced when its disk failed.
@@ -197,7 +202,43 @@ class StorageNode::Service {
     scope_.post_task(kReopenDelayMs, [this, is_damaged] { open_store(is_damaged); });
   }
 
-  bool is_serving() const { return incarnation_ && incarnation_->recovery.is_serving(); }
+  // Until it has caught up, a node of a further group may lack the state that a drain gave it.
+  bool is_serving() const {
+    return incarnation_ && incarnation_->recovery.is_serving() &&
+           (options_.group_number == kFirstGroupNumber || is_catalog_caught_up());
+  }
+
+  GroupState get_group_state() const {
+    const v1::CatalogRecord* record =
+        incarnation_ ? incarnation_->catalog->find_record(storage_methods::kGroupStateKey)
+                     : nullptr;
+    return record == nullptr ? GroupState::kActive
+                             : static_cast<GroupState>(record->write_number());
+  }
+
+  bool is_retired() const { return get_group_state() >= GroupState::kRetired; }
+
+  Error make_drained_group_error() const {
+    return {ErrorCode::kUnavailable,
+            fmt::format("storage group {} is drained", options_.group_number)};
+  }
+
+  // A merge from a peer that has not yet erased can bring further runs, so this is repeated.
+  void erase_runs_periodically() {
+    scope_.post_task(kErasureIntervalMs, [this] { erase_runs_periodically(); });
+    if (get_group_state() != GroupState::kErased || !is_origin_accepted_ ||
+        incarnation_->is_erasing)
+      return;
+    std::vector<StoreWrite> deletions;
+    for (const auto& [run_id, run] : incarnation_->replica.get_runs()) {
+      if (!run.is_deleted()) deletions.push_back({.run_id = run_id});
+    }
+    if (deletions.empty()) return;
+    incarnation_->is_erasing = true;
+    incarnation_->replica.write_objects(std::move(deletions), [this](const Result<WriteStatus>&) {
+      incarnation_->is_erasing = false;
+    });
+  }
 
   bool is_catalog_caught_up() const {
     return incarnation_ && incarnation_->recovery.is_catalog_caught_up();
@@ -225,6 +266,12 @@ class StorageNode::Service {
     response.mutable_epoch()->Assign(epoch.begin(), epoch.end());
   }
 
+  v1::PutObjectResponse make_acknowledgement() const {
+    v1::PutObjectResponse response;
+    set_epoch(response);
+    return response;
+  }
+
   void commit_write(StoreWrite write, const Callback<v1::PutObjectResponse>& respond) {
     std::vector<StoreWrite> writes;
     writes.push_back(std::move(write));
@@ -235,17 +282,23 @@ class StorageNode::Service {
   void commit_writes(std::vector<StoreWrite> writes,
                      const Callback<v1::PutObjectResponse>& respond) {
     const StoreWrite& write = writes.front();
-    const auto on_status = [this, respond, run_id = write.run_id](Result<WriteStatus> status) {
+    if (write.object &&
+        get_group_state() > (write.is_write_back ? GroupState::kClosed : GroupState::kActive)) {
+      return respond(make_drained_group_error());
+    }
+    const auto on_status = [this, respond, run_id = write.run_id,
+                            has_object = write.object.has_value()](Result<WriteStatus> status) {
       if (!status.is_ok()) return respond(status.get_error());
+      // The drain may have listed this node during the commit.
+      if (has_object && is_retired()) return respond(make_drained_group_error());
       if (status.get_value() == WriteStatus::kRunDeleted) {
         return respond(make_deleted_run_error(run_id));
       }
       if (status.get_value() == WriteStatus::kDiskFull) {
         return respond(make_disk_full_error());
       }
-      v1::PutObjectResponse response;
+      v1::PutObjectResponse response = make_acknowledgement();
       response.set_needs_content(status.get_value() == WriteStatus::kNeedsContent);
-      set_epoch(response);
       respond(std::move(response));
     };
     // A full disk can stall recovery, so a recovering node takes deletions.
@@ -276,12 +329,15 @@ class StorageNode::Service {
       throw Error(ErrorCode::kInvalidInput, "the request has no source run, or no or too many IDs");
     }
     LocalReplica& replica = get_serving_replica();
+    if (get_group_state() != GroupState::kActive) throw make_drained_group_error();
     if (replica.get_run(request.source_run_id()).is_deleted()) {
       throw make_deleted_run_error(request.source_run_id());
     }
-    const auto on_writes = [this, respond,
-                            count = request.chunk_ids_size()](std::vector<StoreWrite> writes) {
-      if (std::cmp_equal(writes.size(), count)) return commit_writes(std::move(writes), respond);
+    const auto on_writes = [this, respond, count = request.chunk_ids_size(),
+                            skips_absent = request.skips_absent()](std::vector<StoreWrite> writes) {
+      if (skips_absent && writes.empty()) return respond(make_acknowledgement());
+      if (skips_absent || std::cmp_equal(writes.size(), count))
+        return commit_writes(std::move(writes), respond);
       // Only a node with peers may still receive the chunk.
       respond(Error(names_.size() > 1 ? ErrorCode::kUnavailable : ErrorCode::kNotFound,
                     "a chunk of the baseline is not stored here"));
@@ -311,13 +367,17 @@ class StorageNode::Service {
           response.set_is_caught_up(is_caught_up);
           return response;
         },
-        respond);
+        [this, respond](Result<v1::GetObjectsResponse> response) {
+          if (response.is_ok()) response.get_value().set_is_retired(is_retired());
+          respond(std::move(response));
+        });
   }
 
   template <auto kListPage, typename Response>
   void list_entries(v1::ListEntriesRequest& request, const Callback<Response>& respond) {
     constexpr bool kListsSummaries = std::is_same_v<Response, v1::ListChunksResponse>;
     LocalReplica& replica = kListsSummaries ? get_serving_replica() : get_open_replica();
+    if (kListsSummaries && is_retired()) request.set_run_id("");  // No run has this ID.
     const v1::StoredRunState& run = replica.get_run(request.run_id());
     if (run.is_deleted()) throw make_deleted_run_error(request.run_id());
     if (request.incarnation() != replica.get_incarnation()) request.set_after_sequence(0);
@@ -328,6 +388,7 @@ class StorageNode::Service {
         [this, respond, is_caught_up = is_caught_up()](Result<Response> response) {
           if (response.is_ok()) {
             response.get_value().set_is_caught_up(is_caught_up);
+            response.get_value().set_is_retired(is_retired());
             set_epoch(response.get_value());
           }
           respond(std::move(response));
@@ -340,9 +401,7 @@ class StorageNode::Service {
     if (!is_catalog_caught_up()) throw Error(ErrorCode::kUnavailable, "it has not caught up");
     incarnation_->catalog->store_records({request.records().begin(), request.records().end()},
                                          chain_callback(respond, [this, respond](std::monostate) {
-                                           v1::PutObjectResponse response;
-                                           set_epoch(response);
-                                           respond(std::move(response));
+                                           respond(make_acknowledgement());
                                          }));
   }
 
@@ -388,7 +447,7 @@ class StorageNode::Service {
     return commit_ms > kHungWriteTimeoutMs ? describe_hung_disk(commit_ms) : watchdog_.get_fault();
   }
 
-  v1::StorageStatusResponse make_status_response() const {
+  v1::StorageStatusResponse make_status_response(bool omits_runs = false) const {
     v1::StorageStatusResponse response;
     const std::string disk_fault = get_disk_fault();
     response.set_is_serving(is_serving() && disk_fault.empty());
@@ -397,7 +456,8 @@ class StorageNode::Service {
     response.set_error(disk_fault.empty() ? disk_error_ : disk_fault);
     if (response.error().empty() && !is_origin_accepted_)
       response.set_error(kUncheckedOriginMessage);
-    if (!incarnation_ || !is_origin_accepted_) return response;
+    response.set_group_state(static_cast<uint32_t>(get_group_state()));
+    if (!incarnation_ || !is_origin_accepted_ || omits_runs) return response;
     for (const auto& [run_id, run] : incarnation_->replica.get_runs()) {
       if (!run.is_deleted()) *response.add_runs() = run;
     }
@@ -408,14 +468,14 @@ class StorageNode::Service {
                      const Callback<v1::StorageStatusResponse>& respond) {
     // The measurement would wait for a hung disk.
     if (!incarnation_ || !is_origin_accepted_ || !get_disk_fault().empty()) {
-      return respond(make_status_response());
+      return respond(make_status_response(request.omits_runs()));
     }
     LocalReplica& replica = incarnation_->replica;
     using Measurement = std::pair<DiskUsage, bool>;
-    const auto on_usage = [this, &replica, respond,
+    const auto on_usage = [this, &replica, respond, omits_runs = request.omits_runs(),
                            compaction_count =
                                replica.get_compaction_count()](Result<Measurement> result) {
-      v1::StorageStatusResponse response = make_status_response();
+      v1::StorageStatusResponse response = make_status_response(omits_runs);
       if (!result.is_ok()) return respond(std::move(response));
       const auto& [usage, is_full] = result.get_value();
       response.set_used_bytes(usage.used_bytes);

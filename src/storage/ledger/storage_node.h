@@ -13,7 +13,8 @@ namespace heddle {
 
 struct StorageNodeOptions {
   std::string node_name;
-  std::vector<std::string> storage_node_names;  // All of them, in the same order on every node.
+  std::vector<std::string> storage_node_names;  // Its group, in the same order on every node.
+  uint32_t group_number = kFirstGroupNumber;
   int64_t repair_interval_ms = 2'000;
   int64_t peer_timeout_ms = 3'000;
   int64_t scrub_interval_ms = 86'400'000;

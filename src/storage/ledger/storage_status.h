@@ -1,9 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
+
+#include "storage/ledger/storage_map.h"
 
 namespace heddle {
 
@@ -25,8 +29,19 @@ struct StorageStatus {
   uint64_t object_count = 0;                     // Chunks and artifact blocks.
   std::map<std::string, uint64_t> bytes_by_run;  // A shared artifact counts for each of its runs.
   std::map<std::string, uint64_t> chunk_counts_by_run;
+  uint32_t group_number = kFirstGroupNumber;
+  // As the storage map has it. It is unset if the group has not joined the cluster.
+  std::optional<GroupState> group_state = GroupState::kActive;
 };
 
+// Returns the groups with at most `max_state` of which a majority satisfies `predicate`.
+GroupNumbers select_groups(const std::vector<StorageStatus>& storage_nodes, GroupState max_state,
+                           const std::function<bool(const StorageStatus&)>& predicate);
+
+// What the active groups can still store. A group has what a majority of its nodes has available.
+uint64_t sum_available_bytes(const std::vector<StorageStatus>& storage_nodes);
+
+// Of the first group.
 bool has_caught_up_majority(const std::vector<StorageStatus>& storage_nodes);
 
 }  // namespace heddle

@@ -58,6 +58,7 @@ class RunVerifier::State {
     }
   }
 
+  ChunkFeed& get_feed() { return feed_; }
   const ProgramCoverage& get_program(uint32_t index) const { return programs_.at(index); }
 
   void exclude_workers(std::vector<std::string> names) { excluded_workers_ = std::move(names); }
@@ -339,6 +340,14 @@ void RunVerifier::exclude_workers(std::vector<std::string> worker_names) {
 
 void RunVerifier::set_observer(VerifierObserver observer) {
   state_->set_observer(std::move(observer));
+}
+
+void RunVerifier::set_storage_groups(GroupNumbers numbers) {
+  state_->get_feed().set_groups(std::move(numbers));
+}
+
+const std::string& RunVerifier::get_group_fault() const {
+  return state_->get_feed().get_group_fault();
 }
 
 void RunVerifier::refresh_chunks(Callback<bool> on_done) {

@@ -83,10 +83,15 @@ class RunVerifier {
   void exclude_workers(std::vector<std::string> worker_names);
   void set_observer(VerifierObserver observer);
 
-  // Takes in the chunks that are on a majority. The value tells whether a caught-up majority
-  // answered, so that every chunk acknowledged before the call is included. If it is false, the
-  // coverage is good for assigning work, but no result may be sealed.
+  // Sets the groups that the run's record lists, for the refreshes that start afterwards.
+  void set_storage_groups(GroupNumbers numbers);
+
+  // Takes in the chunks that are on a majority. The value tells whether a caught-up majority of
+  // each group answered, so that every chunk acknowledged before the call is included. If it is
+  // false, the coverage is good for assigning work, but no result may be sealed.
   void refresh_chunks(Callback<bool> on_done);
+  // If the last refresh has not read one of the further groups, the cause; else "".
+  const std::string& get_group_fault() const;
 
   // The coverage summary. The samples of a sampling run are in pass 0.
   const PassCoverage& get_coverage(uint32_t program_index, PassId pass) const;

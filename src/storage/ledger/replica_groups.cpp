@@ -1,0 +1,180 @@
+#include "storage/ledger/replica_groups.h"
+
+#include <fmt/core.h>
+
+#include "storage/ledger/storage_methods.h"
+
+namespace heddle {
+namespace {
+
+constexpr size_t kMaxConcurrentUploads = 16;
+// With 1,000 workers on 3 nodes, each node then buffers at most 667 blocks.
+constexpr size_t kMaxConcurrentDownloads = 2;
+constexpr int64_t kMapRequestIntervalMs = 1'000;
+constexpr int64_t kWriteFailureMemoryMs = 10'000;
+// Up to this size, sending the content costs less than asking whether the node has it.
+constexpr size_t kMaxUnconditionalUploadBytes = size_t{32} << 10;
+// A submission must be refused within 15 s without a majority, loading of its programs included.
+constexpr int64_t kUploadErrorTimeoutMs = 6'000;
+
+class GroupWrite : public std::enable_shared_from_this<GroupWrite> {
+ public:
+  GroupWrite(ReplicaGroups& groups, GroupChoice choice, std::string run_id, QuorumRequest request,
+             Callback<> on_done)
+      : groups_(groups),
+        choice_(choice),
+        run_id_(std::move(run_id)),
+        request_(std::make_shared<const QuorumRequest>(std::move(request))),
+        on_done_(std::move(on_done)) {}
+
+  void start_attempt() {
+    ReplicaSet& replicas = choose_group();
+    tried_numbers_.insert(replicas.group_number);
+    ++replicas.running_write_count;
+    const auto self = shared_from_this();
+    write_to_quorum(replicas, request_, std::bind_front(&GroupWrite::has_alternative, self),
+                    std::bind_front(&GroupWrite::finish_attempt, self, std::ref(replicas)));
+  }
+
+ private:
+  // The active groups that this write may use and has not tried.
+  std::vector<ReplicaSet*> list_candidates() const {
+    GroupNumbers numbers{kFirstGroupNumber};
+    if (choice_ != GroupChoice::kRunGroups) {
+      numbers = groups_.list_groups(GroupState::kActive);
+    } else if (const auto run = groups_.groups_by_run.find(run_id_);
+               run != groups_.groups_by_run.end()) {
+      numbers = groups_.get_map().resolve_groups(run->second);
+    }
+    std::vector<ReplicaSet*> candidates;
+    for (const uint32_t number : numbers) {
+      if (groups_.has_group(number) && groups_.get_map().get_state(number) == GroupState::kActive &&
+          !tried_numbers_.contains(number)) {
+        candidates.push_back(&groups_.get_replicas(number));
+      }
+    }
+    return candidates;
+  }
+
+  // A group that hangs accumulates running writes, so it is rarely chosen.
+  ReplicaSet& choose_group() const {
+    std::vector<ReplicaSet*> candidates = list_candidates();
+    const bool balances_load = choice_ != GroupChoice::kLowestNumber && candidates.size() > 1;
+    if (balances_load) {
+      const uint64_t offset = groups_.scope.get_loop().generate_random_number() % candidates.size();
+      std::ranges::rotate(candidates, candidates.begin() + static_cast<ptrdiff_t>(offset));
+    }
+    return **std::ranges::min_element(candidates, {}, [=](const ReplicaSet* replicas) {
+      return std::pair(has_recent_write_failure(*replicas),
+                       balances_load ? replicas->running_write_count : 0);
+    });
+  }
+
+  bool has_alternative() const {
+    // A client that submits a run has had no reason to read the map.
+    if (choice_ == GroupChoice::kLowestNumber) groups_.request_map();
+    return !std::ranges::all_of(list_candidates(), [](const ReplicaSet* replicas) {
+      return has_recent_write_failure(*replicas);
+    });
+  }
+
+  void finish_attempt(ReplicaSet& replicas, const Result<>& result) {
+    --replicas.running_write_count;
+    if (result.is_ok()) {
+      replicas.write_failure_time_ms.reset();
+    } else if (const ErrorCode code = result.get_error().get_code();
+               code == ErrorCode::kUnavailable || code == ErrorCode::kPermissionDenied) {
+      replicas.write_failure_time_ms = replicas.get_time_ms();
+      if (has_alternative()) return start_attempt();
+    }
+    std::exchange(on_done_, nullptr)(result);
+  }
+
+  ReplicaGroups& groups_;
+  const GroupChoice choice_;
+  const std::string run_id_;
+  const std::shared_ptr<const QuorumRequest> request_;
+  Callback<> on_done_;
+  std::set<uint32_t> tried_numbers_;
+};
+
+}  // namespace
+
+ReplicaGroups::ReplicaGroups(EventLoop& loop, Transport& transport, LedgerClientOptions options)
+    : transport(transport),
+      options(std::move(options)),
+      block_uploads(loop, kMaxConcurrentUploads),
+      block_downloads(loop, kMaxConcurrentDownloads),
+      scope(loop) {
+  replicas_by_group_.try_emplace(kFirstGroupNumber, loop, transport, kFirstGroupNumber,
+                                 this->options.storage_node_names, this->options.timeout_ms);
+}
+
+GroupNumbers ReplicaGroups::list_groups(GroupState max_state) const {
+  return merge_group_numbers({kFirstGroupNumber}, map_.list_groups(max_state));
+}
+
+void ReplicaGroups::update_map(const StorageMap& map) {
+  if (map.version <= map_.version) return;
+  map_ = map;
+  for (const StorageGroup& group : map_.groups) {
+    for (const auto& [name, address] : group.addresses) transport.add_node_address(name, address);
+    replicas_by_group_.try_emplace(group.number, scope.get_loop(), transport, group.number,
+                                   group.list_node_names(), options.timeout_ms);
+  }
+}
+
+void ReplicaGroups::refresh_map(const Callback<>& on_done) {
+  if (!options.read_storage_map) return on_done(std::monostate());
+  options.read_storage_map(scope.bind_callback(
+      chain_callback<StorageMap>(on_done, [this, on_done](const StorageMap& map) {
+        update_map(map);
+        on_done(std::monostate());
+      })));
+}
+
+void ReplicaGroups::request_map() {
+  if (map_request_time_ms_ && scope.get_time_ms() - *map_request_time_ms_ < kMapRequestIntervalMs)
+    return;
+  map_request_time_ms_ = scope.get_time_ms();
+  refresh_map([](const Result<>&) {});
+}
+
+void write_to_any_group(ReplicaGroups& groups, GroupChoice choice, const std::string& run_id,
+                        QuorumRequest request, Callback<> on_done) {
+  std::make_shared<GroupWrite>(groups, choice, run_id, std::move(request), std::move(on_done))
+      ->start_attempt();
+}
+
+bool has_recent_write_failure(const ReplicaSet& replicas) {
+  return replicas.write_failure_time_ms &&
+         replicas.get_time_ms() - *replicas.write_failure_time_ms < kWriteFailureMemoryMs;
+}
+
+Error make_moved_objects_error(const ReplicaSet& replicas) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("the data of storage group {} has moved, and its drain has not yet recorded "
+                      "where; `heddle cluster status` shows the groups",
+                      replicas.group_number)};
+}
+
+QuorumRequest make_chunk_write(v1::PutObjectRequest request,
+                               std::vector<v1::StorageObject> chunks) {
+  for (v1::StorageObject& chunk : chunks) {
+    *(request.has_object() ? request.add_further_chunks() : request.mutable_object()) =
+        std::move(chunk);
+  }
+  return {storage_methods::kPutChunk.path, request.SerializeAsString()};
+}
+
+QuorumRequest make_block_write(v1::PutObjectRequest request, v1::StorageObject block) {
+  const bool is_small = block.content().size() <= kMaxUnconditionalUploadBytes;
+  *request.mutable_object() = std::move(block);
+  QuorumRequest write{storage_methods::kPutBlock.path, "", request.SerializeAsString(),
+                      kUploadErrorTimeoutMs};
+  if (!is_small) request.mutable_object()->clear_content();
+  write.message = request.SerializeAsString();
+  return write;
+}
+
+}  // namespace heddle
