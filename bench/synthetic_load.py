@@ -2,7 +2,7 @@
 """Drives a local cluster with synthetic load, and prints storage, failover and verifier figures.
 
 Build the targets `heddle`, `heddle-cc` and `load_generator` first. The cluster has 3 storage nodes
-and 2 coordinators. Exits with code 1 if a count differs between programs or from the listing, or if
+per group and 2 coordinators. Exits with code 1 if a count differs between programs or from the listing, or if
 the run is incomplete without --deadline.
 """
 
@@ -37,6 +37,12 @@ class Acknowledgement(NamedTuple):
     latency_ms: int
 
 
+class NodeUsage(NamedTuple):
+    cpu_seconds: float
+    written_bytes: int
+    stored_bytes: int  # Without the write-ahead logs.
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
@@ -54,6 +60,26 @@ def parse_arguments() -> argparse.Namespace:
         type=int,
         metavar="COUNT",
         help="cancel after COUNT records, and measure only the seal",
+    )
+    add_argument("--storage-groups", type=int, default=1, help="see heddle cluster up")
+    add_argument(
+        "--group-cpus",
+        type=int,
+        metavar="COUNT",
+        help="pin the 3 nodes of each group to COUNT CPUs, and the rest to the last --other-cpus",
+    )
+    add_argument("--other-cpus", type=int, default=20, help="for coordinators and workers")
+    add_argument(
+        "--throughput-seconds",
+        type=float,
+        metavar="SECONDS",
+        help="measure only the rate and its costs, for this long after --phase-seconds",
+    )
+    add_argument(
+        "--cluster",
+        type=Path,
+        metavar="FILE",
+        help="use this running cluster and its load generators, and measure a run by its status",
     )
     add_argument("--deadline", help="see heddle run")
     add_argument("--phase-seconds", type=float, default=15, help="time between injected faults")
@@ -89,8 +115,30 @@ class LoadedCluster:
         command = [self.bin_directory / "heddle", *arguments]
         return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=check).stdout
 
-    def start_nodes(self) -> None:
-        self.run_heddle("cluster", "up", self.directory, "--workers", "0")
+    def start_nodes(self, *options: str) -> None:
+        self.run_heddle("cluster", "up", self.directory, "--workers", "0", *options)
+
+    def list_storage_names(self) -> list[str]:
+        return [f"storage-{index}" for index in range(len(list(self.directory.glob("storage-*"))))]
+
+    def pin_storage_nodes(self, cpus: list[int], group_cpu_count: int) -> None:
+        """New threads inherit the CPUs of the thread that starts them."""
+        for index, name in enumerate(self.list_storage_names()):
+            first = index // len(STORAGE_NODE_NAMES) * group_cpu_count
+            for task in Path(f"/proc/{self.get_process_id(name)}/task").iterdir():
+                os.sched_setaffinity(int(task.name), cpus[first : first + group_cpu_count])
+
+    def read_usage(self, node_name: str) -> NodeUsage:
+        process = Path(f"/proc/{self.get_process_id(node_name)}")
+        fields = (process / "stat").read_text().rpartition(")")[2].split()
+        written_bytes = int(re.findall(r"(?m)^write_bytes: (\d+)", (process / "io").read_text())[0])
+        files = (self.directory / node_name / "data").glob("store/*")
+        stored_bytes = 0
+        for path in files:
+            with contextlib.suppress(FileNotFoundError):
+                stored_bytes += 0 if path.suffix == ".log" else path.stat().st_size
+        cpu_seconds = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+        return NodeUsage(cpu_seconds, written_bytes, stored_bytes)
 
     def get_process_id(self, node_name: str) -> int:
         return int((self.directory / node_name / "pid").read_text())
@@ -249,11 +297,15 @@ def measure_run(cluster: LoadedCluster, options: argparse.Namespace) -> bool:
     print_phases(cluster, acknowledgements)
     schedule_count = count_schedules(report)
     repeated_count = sum(program["statistics"]["repeated_count"] for program in report["programs"])
-    disk_usage = subprocess.check_output(["du", "-sb", cluster.directory / "storage-0/data"])
+    first_names = cluster.list_storage_names()[:: len(STORAGE_NODE_NAMES)]
+    disk_usage = subprocess.check_output(
+        ["du", "-sb", *(cluster.directory / name / "data" for name in first_names)]
+    )
+    disk_bytes = sum(int(line.split()[0]) for line in disk_usage.splitlines())
     status_seconds = sorted(cluster.status_seconds)
     print(f"{report['status']}: {schedule_count:,} schedules, {repeated_count:,} repeated")
     print(f"chunks: {len(acknowledgements):,}")
-    print(f"disk bytes per record and replica: {int(disk_usage.split()[0]) / schedule_count:.1f}")
+    print(f"disk bytes per record and replica: {disk_bytes / schedule_count:.1f}")
     print(f"last result to sealed report: {seal_time - max(acknowledgements)[0] / 1e3:.1f} s")
     print(f"status: median {status_seconds[len(status_seconds) // 2]:.2f} s", end=", ")
     print(f"99th percentile {status_seconds[len(status_seconds) * 99 // 100]:.2f} s", end=", ")
@@ -304,6 +356,66 @@ def measure_cancellation(cluster: LoadedCluster, options: argparse.Namespace) ->
     return count_schedules(report) >= live_count
 
 
+def measure_throughput(cluster: LoadedCluster, options: argparse.Namespace) -> bool:
+    """Returns whether the run lasted through the measurement."""
+    names = [*cluster.list_storage_names(), *COORDINATOR_NAMES]
+    cluster.submit_run(options)
+    time.sleep(options.phase_seconds)
+    with cluster.measure_phase("steady"):
+        first_usages = [cluster.read_usage(name) for name in names]
+        time.sleep(options.throughput_seconds)
+        last_usages = [cluster.read_usage(name) for name in names]
+    _, start_time, end_time = cluster.phases[0]
+    acknowledgements = cluster.read_acknowledgements()
+    selected = [e for e in acknowledgements if start_time <= e.unix_time_ms / 1e3 < end_time]
+    record_count = sum(entry.record_count for entry in selected)
+    for name, first, last in zip(names, first_usages, last_usages, strict=True):
+        line = (
+            f"{name}: {(last.cpu_seconds - first.cpu_seconds) / (end_time - start_time):.2f} cores"
+        )
+        if last.stored_bytes > 0:
+            line += f", {last.stored_bytes >> 20} MiB"
+            line += f", {last.written_bytes / last.stored_bytes:.2f} bytes written per stored byte"
+        print(line)
+    print_phases(cluster, acknowledgements)
+    print(f"{record_count / len(selected):.0f} records per write")
+    print(f"{record_count / (end_time - start_time):.0f} records/s")
+    return bool(cluster.read_status()["status"] == "running")
+
+
+def measure_running_cluster(cluster: LoadedCluster, options: argparse.Namespace) -> bool:
+    """Prints the verified count every --phase-seconds. Returns whether the report is exact."""
+    cluster.cluster_file = str(options.cluster)
+    cluster.submit_run(options)
+    start_time = last_time = time.time()
+    last_count = 0
+    print("seconds        records   records/s  status seconds")
+    while True:
+        time.sleep(options.phase_seconds)
+        request_time = time.time()
+        try:
+            report = cluster.read_status()
+        except subprocess.CalledProcessError:
+            print(f"{request_time - start_time:7.0f} status failed", flush=True)
+            continue
+        count, status_seconds = count_schedules(report), time.time() - request_time
+        rate = (count - last_count) / (request_time - last_time)
+        line = f"{request_time - start_time:7.0f} {count:14,} {rate:11,.0f} {status_seconds:15.2f}"
+        print(line, flush=True)
+        last_count, last_time = count, request_time
+        if report["status"] != "running":
+            break
+    counts = {program["schedule_count"] for program in report["programs"]}
+    repeated_count = sum(program["statistics"]["repeated_count"] for program in report["programs"])
+    listed_count = cluster.count_listed_schedules()
+    wall_seconds = report["statistics"]["wall_seconds"]
+    print(
+        f"{report['status']}: {count:,} schedules in {wall_seconds} s, {repeated_count:,} repeated"
+    )
+    print(f"counts of the programs: {sorted(counts)[:3]}; listed for the first: {listed_count}")
+    return bool(report["status"] == "complete" and counts == {listed_count})
+
+
 def main() -> int:
     options = parse_arguments()
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -312,8 +424,19 @@ def main() -> int:
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="heddle-load-")))
         cluster = LoadedCluster(options.bin_directory.resolve(), directory)
+        if options.cluster:
+            return 0 if measure_running_cluster(cluster, options) else 1
         stack.callback(cluster.run_heddle, "cluster", "down", directory, check=False)
-        cluster.start_nodes()
+        cpus = sorted(os.sched_getaffinity(0))
+        if options.group_cpus:
+            if options.storage_groups * options.group_cpus + options.other_cpus > len(cpus):
+                sys.exit(f"--group-cpus and --other-cpus need more than the {len(cpus)} CPUs")
+            os.sched_setaffinity(0, cpus[-options.other_cpus :])
+        cluster.start_nodes(
+            *([f"--storage-groups={options.storage_groups}"] if options.storage_groups > 1 else [])
+        )
+        if options.group_cpus:
+            cluster.pin_storage_nodes(cpus, options.group_cpus)
         for first_index in range(0, options.workers, WORKERS_PER_GENERATOR):
             worker_count = min(WORKERS_PER_GENERATOR, options.workers - first_index)
             name = f"load-{first_index}"
@@ -322,7 +445,10 @@ def main() -> int:
                     name, worker_count, schedule_time_us, options.chunk_interval_ms
                 )
             )
-        is_correct = (measure_cancellation if options.cancel_at else measure_run)(cluster, options)
+        measure = measure_cancellation if options.cancel_at else measure_run
+        is_correct = (measure_throughput if options.throughput_seconds else measure)(
+            cluster, options
+        )
     return 0 if is_correct else 1
 
 
