@@ -62,7 +62,8 @@ class GroupWrite : public std::enable_shared_from_this<GroupWrite> {
     const bool balances_load = choice_ != GroupChoice::kLowestNumber && candidates.size() > 1;
     if (balances_load) {
       const uint64_t offset = groups_.scope.get_loop().generate_random_number() % candidates.size();
-      std::ranges::rotate(candidates, candidates.begin() + static_cast<ptrdiff_t>(offset));
+      std::rotate(candidates.begin(), candidates.begin() + static_cast<ptrdiff_t>(offset),
+                  candidates.end());
     }
     return **std::ranges::min_element(candidates, {}, [=](const ReplicaSet* replicas) {
       return std::pair(has_recent_write_failure(*replicas),
