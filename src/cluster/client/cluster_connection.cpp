@@ -97,10 +97,10 @@ Result<RunInfo> ClusterConnection::accept_run_response(Result<v1::GetRunResponse
 void ClusterConnection::query_run_record(const std::string& run_id, Callback<RunInfo> on_run) {
   v1::GetRunRequest request;
   request.set_run_id(run_id);
-  call_coordinator(
-      kGetRunMethod, request, [this, on_run = std::move(on_run)](Result<v1::GetRunResponse> response) {
- on_run(accept_run_response(response));
-      });
+  call_coordinator(kGetRunMethod, request,
+                   [this, on_run = std::move(on_run)](Result<v1::GetRunResponse> response) {
+                     on_run(accept_run_response(response));
+                   });
 }
 
 void ClusterConnection::query_run(const std::string& run_id, int64_t max_wait_ms,

@@ -4,8 +4,8 @@
 
 #include "base/disk_watchdog.h"
 #include "base/log.h"
-#include "cluster/worker/check_runner.h"
 #include "cluster/run/storage_discovery.h"
+#include "cluster/worker/check_runner.h"
 #include "cluster/worker/coordinator_link.h"
 #include "cluster/worker/execution_slot.h"
 
