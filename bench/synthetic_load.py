@@ -2,8 +2,8 @@
 """Drives a local cluster with synthetic load, and prints storage, failover and verifier figures.
 
 Build the targets `heddle`, `heddle-cc` and `load_generator` first. The cluster has 3 storage nodes
-per group and 2 coordinators. Exits with code 1 if a count differs between programs or from the listing, or if
-the run is incomplete without --deadline.
+per group and 2 coordinators. Exits with code 1 if a count differs between programs or from the
+listing, or if the run is incomplete without --deadline.
 """
 
 import argparse
