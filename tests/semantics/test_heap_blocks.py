@@ -58,12 +58,7 @@ def test_uninitialized_mutex_between_large_members(client):
 
 @pytest.mark.parametrize(
     ("job_count", "free_count"),
-    [
-        (16, 0),
-        (17, 0),
-        (17, 15),
-        pytest.param(17, 16, marks=pytest.mark.xfail(reason="a bulk site skips the free list")),
-    ],
+    [(16, 0), (17, 0), (17, 15), (17, 16), (32, 32)],
 )
 def test_aba_after_many_allocations_of_the_same_size(client, job_count, free_count):
     source = """#include <atomic>
@@ -92,3 +87,50 @@ def test_aba_after_many_allocations_of_the_same_size(client, job_count, free_cou
         }"""
     run = client.explore_program(compile_text(source, "program.cpp"), job_count, free_count)
     assert [bug["kind"] for bug in run.get_program()["bugs"]] == ["assertion"]
+
+
+def test_aba_after_reclaiming_many_single_blocks(client):
+    source = """static void* nodes[40];
+      static void* volatile cache[17];
+      static void* head;
+      static int version;
+      __attribute__((noinline)) static void fill_cache(int count) {
+        for (int index = 0; index < count; ++index) cache[index] = malloc(24);
+      }
+      static void replace_head(void) {
+        fill_cache(17);
+        __atomic_store_n(&head, NULL, __ATOMIC_SEQ_CST);
+        for (int index = 0; index < 40; ++index) free(nodes[index]);
+        __atomic_store_n(&version, 1, __ATOMIC_SEQ_CST);
+        fill_cache(1);
+        __atomic_store_n(&head, cache[0], __ATOMIC_SEQ_CST);
+      }
+      static void compare_head(void) {
+        if (__atomic_load_n(&version, __ATOMIC_SEQ_CST) == 0) return;
+        assert(__atomic_load_n(&head, __ATOMIC_SEQ_CST) != nodes[39]);
+      }
+      int main(void) {
+        for (int index = 0; index < 40; ++index) {
+          __atomic_store_n(&head, nodes[index] = malloc(24), __ATOMIC_SEQ_CST);
+        }
+        RUN_THREADS(replace_head, compare_head);
+      }"""
+    assert list_bug_kinds(client, source) == ["assertion"]
+
+
+@pytest.mark.parametrize(("block_count", "stale_index"), [(2, 0), (3, 1), (40, 0), (40, 38)])
+def test_temporaries_are_reused_last_in_first_out(client, block_count, stale_index):
+    source = f"""static char* volatile blocks[{block_count}];
+      __attribute__((noinline)) static void allocate_blocks(char* volatile* array, int count) {{
+        for (int index = 0; index < count; ++index) array[index] = malloc(24);
+      }}
+      static void use_stale_pointer(void) {{
+        char* volatile new_blocks[{block_count}];
+        allocate_blocks(blocks, {block_count});
+        for (int index = 0; index < {block_count}; ++index) free(blocks[index]);
+        allocate_blocks(new_blocks, {block_count - stale_index - 1});
+        *blocks[{stale_index}] = 1;
+      }}
+      static void do_nothing(void) {{}}
+      int main(void) {{ RUN_THREADS(use_stale_pointer, do_nothing); }}"""
+    assert list_bug_kinds(client, source) == ["use_after_free"]

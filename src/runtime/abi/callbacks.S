@@ -327,6 +327,8 @@ internal heddle_check_write
 internal heddle_\name
   helper_call heddle_on_\name, ret
 .endr
+internal heddle_pop_temporary_block
+  helper_call heddle_on_pop_temporary_block, ret
 .irp name, mark_ended_scope, mark_frame_red_zone, unmark_frame_bytes, mark_global_red_zone
 internal heddle_\name
   helper_call heddle_on_\name, ret

@@ -87,6 +87,9 @@ bool heddle_mark_new_block(void* pointer, BlockDescriptor descriptor, AllocatedB
 bool heddle_mark_reused_block(void* pointer, BlockDescriptor descriptor, AllocatedBlock allocated);
 // Returns BlockDescriptor::was_shared: whether the block was allocated in an earlier segment.
 bool heddle_mark_freed_block(void* pointer, BlockDescriptor descriptor, uint64_t block);
+// The host keeps a stack per size class of the blocks that the running segment has freed. Removes
+// the top one, and returns it if the segment has also allocated it. Returns 0 otherwise.
+uint64_t heddle_pop_temporary_block(uint64_t size_class);
 // For a block without padding.
 void heddle_mark_resized_block(void* pointer, BlockDescriptor descriptor, uint64_t new_size);
 // As heddle_check_write, but counts toward max_step_accesses by pages.

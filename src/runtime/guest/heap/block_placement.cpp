@@ -113,6 +113,24 @@ bool take_pending_free(SizeClassState& state) {
   return is_single;
 }
 
+// A block that a bulk site has allocated, in this thread or in the one that has created it.
+bool is_container_block(const ThreadHeap& heap, uint64_t block, BlockOrigin origin) {
+  return is_bulk_site(heap, origin.site) ||
+         (kHeaps.get_range().contains(block) &&
+          is_bulk_site(get_guest_thread(kHeaps.get_slot_index(block)).heap, origin.site));
+}
+
+// Only the blocks of containers can end a run of single frees.
+void count_pending_free(SizeClassState& state, bool is_in_container) {
+  constexpr uint8_t kMaxCount = HeapActivity::kMaxSingleBlockCount;
+  uint8_t& count = state.pending_free_count;
+  if (is_in_container) {
+    if (count <= kMaxCount) ++count;
+  } else {
+    count = count > kMaxCount ? 1 : std::min<uint8_t>(count + 1, kMaxCount);
+  }
+}
+
 // Returns the shared block that `thread` has freed last if that is free in its pool, or else 0.
 uint64_t take_released_block(ThreadId thread, uint32_t size_class) {
   SizeClassState& state = get_guest_thread(thread).heap.classes[size_class];
@@ -126,7 +144,21 @@ uint64_t take_released_block(ThreadId thread, uint32_t size_class) {
   return pool.get_block(number - 1);
 }
 
+// Returns the block that the segment has freed last if that is a temporary of its pool, or else 0.
+uint64_t take_temporary_block(uint32_t size_class) {
+  const uint64_t block = heddle_pop_temporary_block(size_class);
+  if (block == 0 || !BlockPool::is_block_of_thread(block, current_thread_id)) return 0;
+  const BlockPool pool(current_thread_id, size_class);
+  const uint64_t slot = pool.get_slot(block);
+  if (pool.is_used(slot)) return 0;
+  pool.take_slot(slot);
+  return block;
+}
+
 Placement place_own_block(ThreadHeap& heap, BlockDescriptor descriptor, uint32_t site) {
+  if (const uint64_t block = take_temporary_block(descriptor.size_class)) {
+    return {block, {.site = site}};
+  }
   const bool is_suspended = is_reuse_suspended(heap);
   const bool follows_single_free = take_pending_free(heap.classes[descriptor.size_class]);
   uint64_t block = 0;
@@ -189,9 +221,7 @@ void release_program_block(ThreadHeap& heap, uint64_t block, BlockDescriptor des
                            BlockOrigin origin) {
   SizeClassState& state = heap.classes[descriptor.size_class];
   const bool needs_list = descriptor.was_shared || origin.is_from_list;
-  if (needs_list && state.pending_free_count <= HeapActivity::kMaxSingleBlockCount) {
-    ++state.pending_free_count;
-  }
+  if (needs_list) count_pending_free(state, is_container_block(heap, block, origin));
   if (BlockPool::is_block_of_thread(block, current_thread_id) &&
       (!needs_list || (descriptor.was_shared && is_bulk_site(heap, origin.site)))) {
     const BlockPool pool(current_thread_id, descriptor.size_class);

@@ -1,5 +1,8 @@
 // The helpers of abi/heap_block.h. To the race filter, a red zone is freed memory.
 
+#include <utility>
+#include <vector>
+
 #include "runtime/abi/heap_block.h"
 #include "runtime/host/machine/native/helpers.h"
 #include "runtime/host/shadow/range_marks.h"
@@ -44,6 +47,40 @@ class SiteCounter {
 
 SiteCounter site_counter;
 
+// The order of the running segment's frees. In guest memory it would outlive the segment, and be an
+// input of the next one.
+class FreedBlockStacks {
+ public:
+  void start_segment() {
+    for_each_bit(std::exchange(used_classes_, 0), [&](uint64_t index) { stacks_[index].clear(); });
+  }
+  // `block` is 0 if an earlier segment has allocated it.
+  void push_block(uint64_t size_class, uint64_t block) {
+    if (block == 0 && stacks_[size_class].empty()) return;
+    used_classes_ |= uint64_t{1} << size_class;
+    stacks_[size_class].push_back(block);
+  }
+  uint64_t pop_block(uint64_t size_class) {
+    if (size_class >= stacks_.size() || stacks_[size_class].empty()) return 0;
+    const uint64_t block = stacks_[size_class].back();
+    stacks_[size_class].pop_back();
+    return block;
+  }
+
+ private:
+  uint64_t used_classes_ = 0;
+  // The free of a large block ends its segment.
+  std::array<std::vector<uint64_t>, get_size_class(kLargeBlockSize)> stacks_;
+  static_assert(get_size_class(kLargeBlockSize) <= 64);
+};
+
+constinit FreedBlockStacks freed_blocks;
+
+// The stacks start with the segment's first allocation, and a divided segment has lost them.
+bool has_freed_block_stacks() {
+  return get_control_block().heap_activity.allocated_classes != 0 && !is_segment_divisible();
+}
+
 bool is_first_block_of_region(uint64_t block) {
   const uint64_t offset = block - kHeaps.get_slot(kHeaps.get_slot_index(block)).begin;
   return block % kGibibyte == kBlockHeaderSize ||
@@ -54,7 +91,10 @@ bool is_first_block_of_region(uint64_t block) {
 uint64_t count_allocation(BlockDescriptor descriptor, uint32_t site) {
   note_allocator_call();
   HeapActivity& activity = get_control_block().heap_activity;
-  if (activity.allocated_classes == 0) site_counter.start_segment();
+  if (activity.allocated_classes == 0) {
+    site_counter.start_segment();
+    freed_blocks.start_segment();
+  }
   ++activity.allocation_count;
   activity.allocated_classes |= get_class_bit(descriptor);
   if (descriptor.was_shared) activity.reused_classes |= get_class_bit(descriptor);
@@ -116,8 +156,13 @@ uint64_t heddle_on_mark_freed_block(uint64_t pointer, BlockDescriptor descriptor
   } else {
     mark_freed({pointer, pointer + descriptor.size});
     count_accesses(descriptor.size);
+    if (has_freed_block_stacks()) freed_blocks.push_block(descriptor.size_class, is_new ? block : 0);
   }
   return is_new ? 0 : 1;
+}
+
+uint64_t heddle_on_pop_temporary_block(uint64_t size_class) {
+  return has_freed_block_stacks() ? freed_blocks.pop_block(size_class) : 0;
 }
 
 uint64_t heddle_on_mark_resized_block(uint64_t pointer, BlockDescriptor descriptor,
