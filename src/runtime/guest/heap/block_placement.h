@@ -3,7 +3,8 @@
 //
 // A freed block that another thread may still know goes to a list of the freeing thread, whose next
 // allocations of that size class take it, last in first out. All other blocks come from the
-// thread's pools and return there, which leaves no trace of their order.
+// thread's pools and return there, which leaves no trace of their order. Only the segment that has
+// freed them gets them back last in first out.
 //
 // A bulk site is a caller of malloc that has allocated more than HeapActivity::kMaxSingleBlockCount
 // blocks in one segment of the thread. It fills containers, where one block from a list would make

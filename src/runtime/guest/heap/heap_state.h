@@ -13,7 +13,8 @@ using FreeLists = std::array<uint64_t, kSizeClassCount>;  // The first block of 
 struct SizeClassState {
   uint64_t free_list;
   uint64_t donated_list;  // Of other threads' blocks that were freed in the step that got them.
-  // The frees that allocations have not yet undone. It stops above kMaxSingleBlockCount.
+  // The frees that allocations have not yet undone. Only those of containers exceed
+  // HeapActivity::kMaxSingleBlockCount, by 1.
   uint8_t pending_free_count;
   // These two are of the pool. Most allocations and frees only write them, so they are no inputs.
   uint32_t created_slot_count;
