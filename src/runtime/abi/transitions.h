@@ -29,7 +29,8 @@ struct Context {
 struct SegmentPartState {
   int64_t deferred_budget;  // The accesses that are allowed beyond ControlBlock::access_budget.
   int64_t budget_at_allocator_call;
-  uint64_t register_area;  // Where heddle_end_part saves the registers.
+  uint64_t register_area;       // Where heddle_end_part saves the registers.
+  int64_t stored_search_count;  // Negative once it has extended the part.
   bool is_divisible;
   // Whether the previous part ended long after the last call of the allocator.
   bool continues_computation;
@@ -46,6 +47,8 @@ struct ControlBlock {
   uint64_t thread_pointer;     // The current %fs base.
   HeapActivity heap_activity;  // Of the running segment.
   SegmentPartState parts;
+  // Rises whenever the results in host/x86/search_loop.h may have become invalid.
+  uint64_t search_epoch;
 };
 
 static_assert(offsetof(RequestHeader, service) == 1 &&

@@ -46,6 +46,7 @@ void erase_written_marks(AddressRange range) {
 }
 
 bool mark_range(AddressRange range, uint8_t marks) {
+  invalidate_searches(range.begin, marks);
   bool has_watched_page = false;
   for (uint64_t begin = range.begin; begin < range.end;) {
     const uint64_t page = begin / kPageSize;

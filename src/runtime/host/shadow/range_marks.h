@@ -40,6 +40,14 @@ constexpr PageFlag get_required_flag(uint8_t marks) {
   return (marks & kWritten) != 0 ? kWritablePage : kReadablePage;
 }
 
+// No stored search has read a stack. A heap event removes the marks that a search would set again.
+inline void invalidate_searches(uint64_t address, uint8_t marks) {
+  if (((marks & kWritten) != 0 || is_heap_event(marks)) &&
+      !kThreadAreas.get_range().contains(address)) {
+    ++get_control_block().search_epoch;
+  }
+}
+
 // Prepares `page` for accesses with `marks`. Returns whether it may be watched.
 inline bool touch_page(uint64_t page, uint8_t marks) {
   const PageFlag required_flag = get_required_flag(marks);
@@ -87,6 +95,7 @@ inline constexpr uint64_t kMinLongRangeSize = 3 * kLineSize;
       get_page_flag(range.begin / kPageSize) < get_required_flag(marks)) {
     return false;
   }
+  invalidate_searches(range.begin, marks);
   // A search compares the same keys many times, and a load after overlapping stores is slow.
   if ((marks & kCheckedRead) == 0 || !has_shadow_marks(range, marks))
     mark_shadow_range(range, marks);

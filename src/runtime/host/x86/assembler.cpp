@@ -112,6 +112,16 @@ void Assembler::emit_or(Register destination, const Memory& source) {
   emit_instruction({0x0b}, destination, source, 8);
 }
 
+void Assembler::emit_crc32(Register destination, Register source) {
+  emit_bytes({0xf2, static_cast<uint8_t>(kRexWide | destination / 8 << 2 | source / 8), 0x0f, 0x38,
+              0xf1, static_cast<uint8_t>(0xc0 | destination % 8 << 3 | source % 8)});
+}
+
+void Assembler::emit_negate(Register destination) {
+  emit_integer(kRexWide | destination / 8, 1);
+  emit_bytes({0xf7, static_cast<uint8_t>(0xd8 + destination % 8)});
+}
+
 void Assembler::emit_clear(Register destination) {
   if (destination >= kR8) emit_bytes({kRex | 5});
   emit_bytes({0x31, static_cast<uint8_t>(0xc0 | destination % 8 * 9)});

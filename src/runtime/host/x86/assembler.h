@@ -28,10 +28,24 @@ enum Register : int8_t {
   kR15,
 };
 
-enum Condition : uint8_t { kBelow = 2, kNotBelow = 3, kZero = 4, kNotZero = 5, kSign = 8 };
+enum Condition : uint8_t {
+  kBelow = 2,
+  kNotBelow = 3,
+  kZero = 4,
+  kNotZero = 5,
+  kSign = 8,
+  kNotSign = 9
+};
 
 // The operation of an instruction with an immediate operand, as encoded in the ModRM byte.
-enum ImmediateOperation : uint8_t { kAdd = 0, kOr = 1, kSubtract = 5, kCompare = 7 };
+enum ImmediateOperation : uint8_t {
+  kAdd = 0,
+  kOr = 1,
+  kAddWithCarry = 2,
+  kAnd = 4,
+  kSubtract = 5,
+  kCompare = 7
+};
 
 // Without a base and an index, `displacement` is an absolute address.
 struct Memory {
@@ -64,6 +78,7 @@ class Assembler {
   void emit_load_address(Register destination, const Memory& source);
   void emit_conditional_move(uint8_t condition, Register destination, Register source);
   void emit_store_condition(uint8_t condition, const Memory& destination);
+  void emit_crc32(Register destination, Register source);
   // Clears ymm0 to ymm15.
   void emit_vector_clearing();
 
@@ -71,6 +86,7 @@ class Assembler {
   void emit_add(Register destination, const Memory& source);
   void emit_or(const Memory& destination, Register source, uint32_t size);
   void emit_or(Register destination, const Memory& source);
+  void emit_negate(Register destination);
   void emit_clear(Register destination);
   void emit_and(Register destination, const Memory& source, uint32_t size);
   void emit_compare(Register left, const Memory& right);

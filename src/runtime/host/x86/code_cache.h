@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "runtime/host/support/hash.h"
+#include "runtime/host/x86/search_loop.h"
 #include "runtime/host/x86/strided_loop.h"
 
 namespace heddle::runtime {
@@ -31,6 +32,7 @@ struct TranslatorData {
   // known ones. For a jump or call the target is in rax, and for a return it is on the stack.
   std::array<uint64_t, 1 << 16> indirect_entries;
   std::array<uint64_t, 1 << 16> return_entries;
+  SearchState search_state;
 };
 
 static_assert(sizeof(TranslatorData) <= kTranslatorData.size());
@@ -113,9 +115,11 @@ class CodeCache {
     return Memory::at(address);
   }
 
-  int32_t& add_counter(int32_t value) {
+  template <typename Counter = int32_t>
+  Counter& add_counter(std::type_identity_t<Counter> value) {
+    counters_.align_with_nops(sizeof value);
     counters_.emit_integer(value, sizeof value);
-    return *to_pointer<int32_t>(counters_.get_address() - sizeof value);
+    return *to_pointer<Counter>(counters_.get_address() - sizeof value);
   }
 
   // Emits what the macro call_on_helper_stack does.
@@ -144,6 +148,7 @@ class CodeCache {
   Assembler cold{get_part(10, 5)};  // Calls of the host.
   std::vector<TranslatorExit> exits;
   std::deque<StridedLoop> loops;
+  std::deque<SearchLoop> search_loops;
 
  private:
   static constexpr uint64_t kCounterBytes = 4 * kMebibyte;

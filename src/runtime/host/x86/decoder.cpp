@@ -192,20 +192,30 @@ void add_control_flow(const DecodedInstruction& decoded, Instruction& instructio
   instruction.source = get_operand_register(operand);
 }
 
-bool is_pure(const DecodedInstruction& decoded) {
-  constexpr std::array kCategories{ZYDIS_CATEGORY_BINARY,   ZYDIS_CATEGORY_LOGICAL,
-                                   ZYDIS_CATEGORY_SHIFT,    ZYDIS_CATEGORY_ROTATE,
-                                   ZYDIS_CATEGORY_DATAXFER, ZYDIS_CATEGORY_CONVERT};
+bool has_only_integer_state(const DecodedInstruction& decoded) {
+  constexpr std::array kCategories{
+      ZYDIS_CATEGORY_BINARY,   ZYDIS_CATEGORY_LOGICAL, ZYDIS_CATEGORY_SHIFT, ZYDIS_CATEGORY_ROTATE,
+      ZYDIS_CATEGORY_DATAXFER, ZYDIS_CATEGORY_CONVERT, ZYDIS_CATEGORY_CMOV,  ZYDIS_CATEGORY_SETCC,
+      ZYDIS_CATEGORY_PUSH,     ZYDIS_CATEGORY_POP};
   const auto is_general = [](const ZydisDecodedOperand& operand) {
     return operand.type == ZYDIS_OPERAND_TYPE_IMMEDIATE ||
+           operand.type == ZYDIS_OPERAND_TYPE_MEMORY ||
            get_operand_register(operand) != kNoRegister ||
            (operand.type == ZYDIS_OPERAND_TYPE_REGISTER &&
             operand.reg.value == ZYDIS_REGISTER_RFLAGS);
   };
-  return decoded.mnemonic == ZYDIS_MNEMONIC_LEA ||
+  return decoded.is_one_of(
+             {ZYDIS_MNEMONIC_LEA, ZYDIS_MNEMONIC_NOP, ZYDIS_MNEMONIC_BT, ZYDIS_MNEMONIC_BTS}) ||
          (std::ranges::count(kCategories, decoded.meta.category) != 0 &&
-          (decoded.cpu_flags == nullptr || decoded.cpu_flags->tested == 0) &&
           std::ranges::all_of(decoded.get_operands(), is_general));
+}
+
+bool is_pure(const DecodedInstruction& decoded) {
+  return decoded.mnemonic == ZYDIS_MNEMONIC_LEA ||
+         (has_only_integer_state(decoded) &&
+          (decoded.cpu_flags == nullptr || decoded.cpu_flags->tested == 0) &&
+          std::ranges::count(decoded.get_operands(), ZYDIS_OPERAND_TYPE_MEMORY,
+                             &ZydisDecodedOperand::type) == 0);
 }
 
 // For the instructions with 64-bit operands that have at most one visible operand.
@@ -291,6 +301,7 @@ Instruction decode_instruction(uint64_t address) {
     return make_unsupported(address, "an invalid instruction");
   }
   Instruction instruction{.address = address, .next = address + decoded.length};
+  instruction.has_only_integer_state = has_only_integer_state(decoded);
   if (decoded.mnemonic == ZYDIS_MNEMONIC_NOP) return instruction;
   // The signal handler may emulate these; see virtual_cpu.h.
   if (decoded.is_one_of({ZYDIS_MNEMONIC_UD1, ZYDIS_MNEMONIC_UD2})) {

@@ -11,29 +11,6 @@ struct DeferredEffects {
   uint64_t second_return_address = 0;
 };
 
-// Sets GuestOperation::free_state to the dead state, and returns the live state at each block's
-// start.
-std::vector<StateSet> find_live_states(Fragment& fragment) {
-  std::vector<StateSet> live_states(fragment.blocks.size());
-  for (bool has_changed = true; std::exchange(has_changed, false);) {
-    for (size_t index = fragment.blocks.size(); index-- != 0;) {
-      Block& block = fragment.blocks[index];
-      // A direct jump out of the fragment uses what is live at its target.
-      const bool has_unknown_successor =
-          block.successors.empty() && block.operations.back().instruction.flow != Flow::kJump;
-      StateSet live = has_unknown_successor ? kAllState : 0;
-      for (const BlockIndex successor : block.successors) live |= live_states[successor];
-      for (size_t position = block.operations.size(); position-- != 0;) {
-        GuestOperation& operation = block.operations[position];
-        live = (live & ~operation.instruction.kills) | operation.instruction.uses;
-        operation.free_state = ~live;
-      }
-      has_changed |= std::exchange(live_states[index], live) != live;
-    }
-  }
-  return live_states;
-}
-
 // Appends the operations for the deferred effects on `state`.
 void complete_effects(StateSet state, StateSet dead_state, DeferredEffects& deferred,
                       std::vector<GuestOperation>& operations) {
@@ -77,6 +54,27 @@ void plan_block_effects(Block& block, DeferredEffects& deferred) {
 }
 
 }  // namespace
+
+std::vector<StateSet> find_live_states(Fragment& fragment) {
+  std::vector<StateSet> live_states(fragment.blocks.size());
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    for (size_t index = fragment.blocks.size(); index-- != 0;) {
+      Block& block = fragment.blocks[index];
+      // A direct jump out of the fragment uses what is live at its target.
+      const bool has_unknown_successor =
+          block.successors.empty() && block.operations.back().instruction.flow != Flow::kJump;
+      StateSet live = has_unknown_successor ? kAllState : 0;
+      for (const BlockIndex successor : block.successors) live |= live_states[successor];
+      for (size_t position = block.operations.size(); position-- != 0;) {
+        GuestOperation& operation = block.operations[position];
+        live = (live & ~operation.instruction.kills) | operation.instruction.uses;
+        operation.free_state = ~live;
+      }
+      has_changed |= std::exchange(live_states[index], live) != live;
+    }
+  }
+  return live_states;
+}
 
 void plan_deferred_effects(Fragment& fragment) {
   const std::vector<StateSet> live_states = find_live_states(fragment);

@@ -6,6 +6,10 @@
 
 namespace heddle::runtime {
 
+// Sets GuestOperation::free_state to the dead state, and returns the live state at each block's
+// start.
+std::vector<StateSet> find_live_states(Fragment& fragment);
+
 // Inserts the operations that complete these effects, and sets each GuestOperation::free_state.
 void plan_deferred_effects(Fragment& fragment);
 

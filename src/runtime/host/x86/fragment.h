@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "runtime/host/x86/search_loop.h"
 #include "runtime/host/x86/strided_loop.h"
 
 namespace heddle::runtime {
@@ -49,6 +50,7 @@ struct GuestOperation {
   // For the operations on the StridedLoopState.
   const StridedLoop* loop = nullptr;
   StridedLoop::Progress progress;
+  const SearchLoop* search = nullptr;  // For the operations on the SearchState.
 
   bool is_charged_callback() const {
     return instruction.flow == Flow::kCallback && payment == CallbackPayment::kCharged;
@@ -69,6 +71,7 @@ struct Block {
   // Whether the block is a rarely taken way out of the fragment. It has one predecessor.
   bool is_exit = false;
   bool is_peeled_header = false;
+  bool is_in_known_search = false;  // Or in a copy of its loop.
 
   void add_instruction(const Instruction& instruction) { operations.push_back({instruction}); }
 };

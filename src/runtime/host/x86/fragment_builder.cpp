@@ -195,8 +195,6 @@ Fragment build_optimized_fragment(GuestCode& code, uint64_t address, const Block
   Fragment fragment =
       FragmentBuilder(code, profile, is_boundary, kMaxFragmentLength).build_fragment(address);
   convert_branches(fragment);
-  fragment.peel_loops();
-  fragment.merge_blocks();
   return fragment;
 }
 

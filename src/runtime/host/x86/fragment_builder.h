@@ -20,7 +20,7 @@ using BoundaryTest = std::function<bool(uint64_t address)>;
 
 // Returns the basic block at `address`.
 Fragment build_basic_fragment(GuestCode& code, uint64_t address, const BoundaryTest& is_boundary);
-// Returns the frequent paths from `address` on, with direct calls inlined and loops peeled.
+// Returns the frequent paths from `address` on, with direct calls inlined.
 Fragment build_optimized_fragment(GuestCode& code, uint64_t address, const BlockProfile& profile,
                                   const BoundaryTest& is_boundary);
 

@@ -5,6 +5,7 @@
 #include "runtime/host/machine/native/virtual_cpu.h"
 #include "runtime/host/x86/mark_emitter.h"
 #include "runtime/host/x86/scope_emitter.h"
+#include "runtime/host/x86/search_emitter.h"
 
 namespace heddle::runtime {
 namespace {
@@ -48,12 +49,14 @@ class FragmentEmitter {
 
   void emit_blocks() {
     const std::vector<BlockIndex> order = lay_out_blocks(fragment_);
+    const std::vector<bool> clear_vectors = find_clear_vectors(fragment_);
     std::vector<uint64_t> addresses(fragment_.blocks.size());
     for (size_t position = 0; position < order.size(); ++position) {
       const BlockIndex index = order[position];
       if (fragment_.is_loop_header(index)) main_.align_with_nops(32);
       addresses[index] = main_.get_address();
-      emit_block(fragment_.blocks[index], position + 1 < order.size() ? order[position + 1] : 0);
+      emit_block(fragment_.blocks[index], position + 1 < order.size() ? order[position + 1] : 0,
+                 clear_vectors[index]);
     }
     for (const auto& [instruction_end, index] : jumps_) {
       Assembler::patch_jump(instruction_end, addresses[index]);
@@ -62,7 +65,7 @@ class FragmentEmitter {
 
  private:
   // `following` is the block that is emitted next.
-  void emit_block(const Block& block, BlockIndex following) {
+  void emit_block(const Block& block, BlockIndex following, bool has_clear_vectors) {
     if (block.refunded_access_count != 0) {
       emit_preserving_flags(main_, block.operations.front().free_state, [&] {
         main_.emit_operation(kAdd, to_memory(get_control_block().access_budget),
@@ -75,9 +78,10 @@ class FragmentEmitter {
       emit_mark_groups(cache_, area_, operation.mark_groups, operation.free_state);
       const Instruction& instruction = operation.instruction;
       if (instruction.flow != Flow::kHelper || &area_ != &cache_.optimized ||
-          !emit_scope_helper(cache_, rax_value)) {
+          !emit_scope_helper(cache_, rax_value, has_clear_vectors)) {
         emit_instruction(operation);
       }
+      has_clear_vectors = keeps_vectors_clear(instruction, has_clear_vectors);
       if ((instruction.changes & to_state(kRax)) != 0) {
         const bool is_constant = instruction.value_operation == ValueOperation::kLoadAddress;
         rax_value = is_constant ? instruction.relative_address : 0;
@@ -204,6 +208,7 @@ class FragmentEmitter {
       case Flow::kUnsupported:
         return emit_host_call(TranslatorExit::Kind::kStop, instruction);
       default:
+        if (instruction.flow >= Flow::kCountSearch) return emit_search_operation(cache_, operation);
         return emit_loop_operation(operation);
     }
   }

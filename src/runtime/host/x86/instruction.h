@@ -54,6 +54,15 @@ enum class Flow : uint8_t {
   kCountUnmarkedIteration,  // Jumps unless the count is then 0.
   kStoreCounter,            // Reverses kLoadCounter.
   kEndLoop,                 // Calls StridedLoop::end_loop.
+
+  // These operate on the SearchState.
+  kCountSearch,        // Jumps if the loop's credit is then negative.
+  kBypassSearch,       // Renews the credit after many runs.
+  kLookUpSearch,       // Jumps unless a stored result applies.
+  kLoadSearchResult,   // Does what the loop would do.
+  kStartSearch,        // Stores the keys.
+  kProbeSearch,        // Notes whether operands[0] is written or on a stack.
+  kStoreSearchResult,  // Unless a probe has noted that.
 };
 
 struct MemoryOperand {
@@ -83,7 +92,9 @@ struct Instruction {
   Flow flow = Flow::kNext;
   uint8_t condition = 0;
   bool stores_x87_pointers = false;
-  bool is_pure = false;         // The general registers in `uses` determine those in `changes`.
+  bool is_pure = false;  // The general registers in `uses` determine those in `changes`.
+  // It computes only from general registers, flags and memory operands.
+  bool has_only_integer_state = false;
   int8_t stack_adjustment = 0;  // What a push, pop, call or return adds to rsp.
   StateSet uses = 0;
   StateSet kills = 0;    // Overwritten whatever the old value was.
@@ -114,10 +125,11 @@ struct Instruction {
   bool moves_immediate() const {
     return value_operation == ValueOperation::kMove && source == kNoRegister && operand_count == 0;
   }
-  // Whether the host may read the marks or the access budget before the next instruction.
+  // Whether the host or a search may read the marks or the budget before the next instruction.
   bool may_reach_host() const {
     return flow == Flow::kHelper || flow == Flow::kRepeatedString || flow == Flow::kExtendLoop ||
-           flow == Flow::kEndLoop || stores_x87_pointers || is_guessed_callback() ||
+           flow == Flow::kEndLoop || flow == Flow::kCountSearch ||
+           flow == Flow::kStoreSearchResult || stores_x87_pointers || is_guessed_callback() ||
            (flow == Flow::kNext && uses == kAllState);
   }
   bool falls_through() const {

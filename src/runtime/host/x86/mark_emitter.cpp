@@ -181,7 +181,23 @@ class GroupEmitter {
     }
   }
 
+  // A stored search may have read a byte that is touched but not written.
+  void emit_search_invalidation() {
+    constexpr int kDistance = std::countr_zero(uint8_t{kWritten});
+    static_assert(kWritten == kTouched << kDistance);
+    for (const MarkedAccess& word : words_) {
+      if ((word.marks & kWritten) == 0) continue;
+      side_.emit_load(temporary_, get_shadow_operand(word), word.size);
+      side_.emit_shift_right(temporary_, kDistance);
+      side_.emit_and_not(temporary_, cache_.add_constant(repeat_marks(kTouched, word.size)));
+      side_.emit_and(temporary_, get_shadow_operand(word), word.size);
+      side_.emit_negate(temporary_);
+      side_.emit_operation(kAddWithCarry, to_memory(get_control_block().search_epoch), 0, 8);
+    }
+  }
+
   void emit_updates() {
+    emit_search_invalidation();
     const bool expects_no_stack = !group_.frame_checks.empty() && !group_.always_checks_frames;
     if (expects_no_stack) {
       emit_thread_area_test(side_, temporary_, get_address(0));

@@ -35,16 +35,40 @@ Memory get_sized_marks(CodeCache& cache, uint8_t marks) {
 }
 
 // As heddle_run_helper does after a helper that returns 0.
-void emit_register_clearing(Assembler& main) {
+void emit_register_clearing(Assembler& main, bool has_clear_vectors) {
   for (const Register reg : {kRax, kRcx, kRdx, kRsi, kRdi, kR8, kR9, kR10, kR11}) {
     main.emit_clear(reg);
   }
-  main.emit_vector_clearing();
+  if (!has_clear_vectors) main.emit_vector_clearing();
 }
 
 }  // namespace
 
-bool emit_scope_helper(CodeCache& cache, uint64_t helper) {
+bool keeps_vectors_clear(const Instruction& instruction, bool were_clear) {
+  return instruction.flow == Flow::kHelper ||
+         (were_clear && (instruction.flow != Flow::kNext || instruction.has_only_integer_state));
+}
+
+std::vector<bool> find_clear_vectors(const Fragment& fragment) {
+  std::vector<bool> are_clear(fragment.blocks.size(), true);
+  are_clear[0] = false;
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    for (BlockIndex index = 0; index < are_clear.size(); ++index) {
+      bool is_clear = are_clear[index];
+      for (const GuestOperation& operation : fragment.blocks[index].operations) {
+        is_clear = keeps_vectors_clear(operation.instruction, is_clear);
+      }
+      if (is_clear) continue;
+      for (const BlockIndex successor : fragment.blocks[index].successors) {
+        has_changed |= successor <= index && are_clear[successor];
+        are_clear[successor] = false;
+      }
+    }
+  }
+  return are_clear;
+}
+
+bool emit_scope_helper(CodeCache& cache, uint64_t helper, bool has_clear_vectors) {
   const bool ends_scope = helper == to_address(heddle_on_mark_ended_scope);
   if (!ends_scope && helper != to_address(heddle_on_unmark_frame_bytes)) return false;
   Assembler& main = cache.optimized.main;
@@ -62,7 +86,7 @@ bool emit_scope_helper(CodeCache& cache, uint64_t helper) {
   main.emit_and_not(kRcx, shadow);
   main.emit_or(kRcx, get_sized_marks(cache, ends_scope ? kFreed : kAllocated));
   main.emit_store(shadow, kRcx);
-  emit_register_clearing(main);
+  emit_register_clearing(main, has_clear_vectors);
 
   CodeCache::emit_helper_call(cache.optimized.side,
                               cache.add_constant(to_address(heddle_run_helper)));

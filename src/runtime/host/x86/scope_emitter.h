@@ -3,11 +3,17 @@
 #pragma once
 
 #include "runtime/host/x86/code_cache.h"
+#include "runtime/host/x86/fragment.h"
 
 namespace heddle::runtime {
 
+// A helper clears the vector registers. These two tell whether those are still clear after
+// `instruction`, and at the start of each block.
+bool keeps_vectors_clear(const Instruction& instruction, bool were_clear);
+std::vector<bool> find_clear_vectors(const Fragment& fragment);
+
 // Emits the call of the helper at `helper`, which rax holds. Returns false, and emits nothing,
 // unless it starts or ends a scope.
-bool emit_scope_helper(CodeCache& cache, uint64_t helper);
+bool emit_scope_helper(CodeCache& cache, uint64_t helper, bool has_clear_vectors);
 
 }  // namespace heddle::runtime

@@ -117,7 +117,7 @@ class StridePlanner {
       if (index != header_ && fragment_.is_loop_header(index)) return false;
       for (const GuestOperation& operation : fragment_.blocks[index].operations) {
         const Instruction& instruction = operation.instruction;
-        if (instruction.may_reach_host()) return false;
+        if (instruction.may_reach_host() || instruction.flow == Flow::kProbeSearch) return false;
         unused &=
             ~(instruction.uses | (instruction.flow != Flow::kCallback ? instruction.changes : 0));
       }

@@ -1,5 +1,7 @@
 #include "runtime/host/x86/translator.h"
 
+#include <sys/mman.h>
+
 #include "runtime/abi/x87_state.h"
 #include "runtime/host/machine/native/helpers.h"
 #include "runtime/host/machine/native/segment.h"
@@ -13,6 +15,7 @@
 #include "runtime/host/x86/fragment_emitter.h"
 #include "runtime/host/x86/mark_emitter.h"
 #include "runtime/host/x86/mark_planner.h"
+#include "runtime/host/x86/search_planner.h"
 #include "runtime/host/x86/stride_planner.h"
 
 namespace heddle::runtime {
@@ -53,6 +56,8 @@ Translator::Translator() {
   strided_marker = &strided_marker_;
   // Native code does not use %gs: ptrace rejects this base, so a debugger could not set registers.
   asm volatile("wrgsbase %0" : : "r"(-kShadowDistance));
+  // The tables are sparse, and the first two are filled here anyway. The advice may fail.
+  call_kernel(SYS_madvise, kTranslatorData.begin, kTranslatorData.size(), MADV_HUGEPAGE);
   TranslatorData& data = get_translator_data();
   data.indirect_entries.fill(cache_.cold.get_address());
   cache_.emit_exit({TranslatorExit::Kind::kIndirectLink});
@@ -112,6 +117,9 @@ uint64_t Translator::optimize_block(uint64_t guest_address) {
       known.value().is_included = true;
     }
   }
+  plan_search_loops(fragment, cache_);
+  fragment.peel_loops();
+  fragment.merge_blocks();
   plan_deferred_effects(fragment);
   plan_strided_loops(fragment, cache_.loops);
   plan_combined_charges(fragment);
@@ -207,6 +215,7 @@ uint64_t Translator::handle_access_limit(const TranslatorExit& exit, ScratchRegi
   block.access_budget += exit.callback_count;
   // Basic code finds the callback at which the budget ends.
   if (exit.callback_count != 1) return get_entry(exit.guest_address).basic_code;
+  if (extend_searching_part()) return get_translation(exit.guest_address);
   if (!is_segment_divisible() || !can_save_guest_state(exit.guest_address)) {
     defer_access_budget(kDivisibleAccessCount);
     return get_translation(exit.guest_address);

@@ -156,7 +156,8 @@ uint64_t heddle_on_mark_freed_block(uint64_t pointer, BlockDescriptor descriptor
   } else {
     mark_freed({pointer, pointer + descriptor.size});
     count_accesses(descriptor.size);
-    if (has_freed_block_stacks()) freed_blocks.push_block(descriptor.size_class, is_new ? block : 0);
+    if (has_freed_block_stacks())
+      freed_blocks.push_block(descriptor.size_class, is_new ? block : 0);
   }
   return is_new ? 0 : 1;
 }

@@ -64,6 +64,7 @@ void prepare_control_block(ThreadId thread, const Context& context, Word reply) 
 void run_guest_code(ThreadId thread, Word reply, uint64_t code) {
   ControlBlock& block = get_control_block();
   asm volatile("wrfsbase %0" : : "r"(block.thread_pointer));
+  ++block.search_epoch;
   clear_reported_accesses();
   reset_watchdog();
   heddle_enter_guest(code, reply);

@@ -10,6 +10,8 @@ namespace heddle::runtime {
 
 inline constexpr int64_t kDivisibleAccessCount = 1 << 16;
 inline constexpr int64_t kPartAccessCount = 1 << 18;
+// Each part has to repeat its searches, so one with this many stored results is twice as long.
+inline constexpr int64_t kManySearchCount = 512;
 
 // The accesses that the segment may still make.
 inline int64_t get_total_access_budget() {
@@ -34,6 +36,15 @@ inline bool is_segment_divisible() {
   return get_control_block().parts.is_divisible || has_run_long_without_allocator();
 }
 
+// Call at the end of a part's budget. Returns whether the part gets another one.
+inline bool extend_searching_part() {
+  SegmentPartState& parts = get_control_block().parts;
+  if (parts.stored_search_count < kManySearchCount) return false;
+  parts.stored_search_count = INT64_MIN;
+  defer_access_budget(kPartAccessCount);
+  return true;
+}
+
 // A call of the allocator after a long computation ends the part. The next computation is then
 // divided at the same points, however long this one was.
 inline void note_allocator_call() {
@@ -41,6 +52,7 @@ inline void note_allocator_call() {
   if (has_run_long_without_allocator() || parts.continues_computation) [[unlikely]] {
     parts.is_divisible = true;
     parts.continues_computation = false;
+    parts.stored_search_count = INT64_MIN;
     if (parts.deferred_budget != 0) defer_access_budget(0);
   }
   parts.budget_at_allocator_call = get_total_access_budget();

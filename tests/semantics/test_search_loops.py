@@ -1,0 +1,35 @@
+"""Reusing the results of search loops changes no record."""
+
+import pytest
+
+from support.compiler import COMPILERS, compile_program
+from support.executors import compare_executors
+
+# The argument of search_loops.c, and an outcome that one of its schedules must have.
+OUTCOMES_BY_SCENARIO = {
+    "store": "exit_code",
+    "second_store": "exit_code",
+    "copy": "exit_code",
+    "fill": "exit_code",
+    "free": "use_after_free",
+    "next_step": "data_race",
+    "scope": "use_after_free",
+    "access_limit": "hang",
+}
+MAX_STEP_ACCESSES = 1_200_000  # The usual searches of one step make about 800,000.
+
+
+@pytest.mark.usefixtures("unconditional_memoization")
+@pytest.mark.parametrize("job_memory_mib", [1, 1024])
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_reused_searches_change_no_record(client, tmp_path, monkeypatch, compiler, job_memory_mib):
+    monkeypatch.setenv("HEDDLE_JOB_MEMORY_MIB", str(job_memory_mib))
+    binary = compile_program("fixtures/search_loops.c", compiler=compiler, flags=["-O2"])
+    settings = {"bound": 1, "max_step_accesses": MAX_STEP_ACCESSES}
+    entries = [
+        {"name": name, "command": [binary, name]} | settings for name in OUTCOMES_BY_SCENARIO
+    ]
+    comparison = compare_executors(client, tmp_path, entries)
+    for name, outcome in OUTCOMES_BY_SCENARIO.items():
+        records = comparison.check_program(name)
+        assert outcome in {finding["kind"] for record in records for finding in record["findings"]}
