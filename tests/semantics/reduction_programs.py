@@ -56,6 +56,22 @@ OPERATIONS = [
     "mov %{b[0]}, %r10; shr $56, %r10; xor (%r15, %r10, 4), %{a[0]}",
     "mov %{b[0]}, %r10; and $63, %r10d; xor (%r15, %r10, 8), %{a[0]}",
 ]
+# Each has the one accumulator `a`. The first ones are affine in its high bits, and the others nearly.
+HASH_OPERATIONS = [
+    "movzbl {half}, %r10d; xor %r10, %{a[0]}; imul %{b[0]}, %{a[0]}",
+    "movzbl {half}, %r10d; xor %r10d, %{a[1]}; imul ${n} * 2 + 1, %{a[1]}, %{a[1]}",
+    "mov %{a[0]}, %r10; shl ${n}, %r10; sub %r10, %{a[0]}; add {element}, %{a[0]}",
+    "lea {n}(%{a[0]}, %{a[0]}, 2), %{a[1]}; add {half}, %{a[1]}",
+    "lea (%{a[0]}, %{a[0]}, 4), %{a[0]}; xor ${n}, %{a[0]}; sub {element}, %{a[0]}",
+    "movzwl {half}, %r10d; xor %r10, %{a[0]}; imul ${n} * 2 + 1, %{a[0]}, %{a[0]}",
+    "movsbq {half}, %r10; xor %r10, %{a[0]}; imul ${n} * 2 + 1, %{a[0]}, %{a[0]}",
+    "mov {element}, %r10; or $1, %r10; imul %r10, %{a[0]}",
+    "add {half}, %{a[1]}; add {element}, %{a[0]}",
+    "add {element}, %{a[0]}; mov %{a[1]}, %r10d; lea (%{a[0]}, %r10, 2), %{a[0]}",
+    "add {element}, %{a[0]}; lea (%{a[0]}, %{a[0]}), %r10; xor %r10, %{a[0]}",
+    "add {element}, %{a[0]}; adc $0, %{a[0]}",
+    "add {element}, %{a[0]}; rol ${n}, %{a[0]}",
+]
 # The set-up, the array's address in an iteration, the induction variable and the loop's end. rdi is
 # the data, r14 its size in bytes, and rsi the number of iterations.
 INDUCTIONS = [
@@ -167,6 +183,11 @@ def generate_assembly(seed, family_count):
     """Returns a file that defines the null-terminated array of functions `reduction_functions`."""
     generator = random.Random(seed)
     loops = [loop for _ in range(family_count) for loop in generate_family(generator)]
+    loops += [
+        Loop((draw_operation(generator, [template]),), induction=induction)
+        for template in HASH_OPERATIONS
+        for induction in generator.sample(range(len(INDUCTIONS)), 2)
+    ]
     names = [f"reduce_{index}" for index in range(len(loops))]
     tables = [
         f"{name}:\n" + "\n".join(f".quad {generator.getrandbits(64)}" for _ in range(300))

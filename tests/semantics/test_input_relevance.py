@@ -11,6 +11,7 @@ BUFFER_SIZE = 3 * 4096  # Of checksum_loops.c.
 # The arguments of checksum_loops.c, and the outcomes of their schedules.
 CHECKSUM_SCENARIOS = {
     ("locked_write", 5000): {"pass"},
+    ("own_write", 5000): {"pass"},
     ("unlocked_write", -1): {"pass"},
     ("unlocked_write", 5000): {"pass", "data_race"},
     ("unlocked_write", BUFFER_SIZE - 2): {"pass", "data_race"},

@@ -32,7 +32,7 @@ inline constexpr AddressRange kGuestMemory{kGuestBegin, 0x8000'0000'0000};
 // Below 2 GiB, so that machine code can use absolute addresses.
 inline constexpr AddressRange kHelperStack{HEDDLE_HELPER_STACK_TOP - kMebibyte,
                                            HEDDLE_HELPER_STACK_TOP};
-inline constexpr AddressRange kTranslatorData{kHelperStack.end, kHelperStack.end + 2 * kMebibyte};
+inline constexpr AddressRange kTranslatorData{kHelperStack.end, kHelperStack.end + 4 * kMebibyte};
 inline constexpr AddressRange kCodeCache{kTranslatorData.end, 0x7f00'0000};
 
 // The flag of a guest address's page is at address / kPageSize, the flag of its line at

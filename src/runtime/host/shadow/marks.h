@@ -35,6 +35,7 @@ enum Mark : uint8_t {
 inline constexpr uint8_t kHasShadowMarks = HEDDLE_LINE_HAS_SHADOW_MARKS;
 static_assert(kHasShadowMarks == kNeedsNoReport, "no range has that mark");
 
+struct ContentHash;
 struct PageContent;
 
 struct TouchedPage {
@@ -55,6 +56,8 @@ struct PageTracker {
   // Runs before the segment's first read of a page, and before its first write. Must not use vector
   // registers.
   void (*prepare_page)(TouchedPage&, bool is_write) = nullptr;
+  // Returns hash_content of a page, or null unless that is known and the page is readable.
+  const ContentHash* (*find_page_hash)(uint64_t page) = nullptr;
 };
 
 extern PageTracker* page_tracker;

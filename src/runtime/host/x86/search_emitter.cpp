@@ -123,7 +123,12 @@ class SearchEmitter {
             to_memory(get_search_state().results).displacement + static_cast<int32_t>(offset)};
   }
   static Memory get_word(Register entry, size_t index) {
-    return get_field(entry, offsetof(SearchResult, words) + index * sizeof(uint64_t));
+    const SearchState& state = get_search_state();
+    const auto& words = state.results[0].words;
+    static_assert(sizeof state.further_words == sizeof state.results);
+    return {entry, to_memory(index < words.size() ? words[index]
+                                                  : state.further_words[0][index - words.size()])
+                       .displacement};
   }
 
   void emit_credit_reset(Condition skipping_condition, int32_t credit) {

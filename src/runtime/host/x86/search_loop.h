@@ -10,21 +10,23 @@
 namespace heddle::runtime {
 
 struct alignas(kLineSize) SearchResult {
-  static constexpr size_t kMaxWordCount = 6;
-
   uint64_t tag;  // SearchLoop::number << 48, plus ControlBlock::search_epoch; or 0.
   int64_t budget_change;
-  std::array<uint64_t, kMaxWordCount> words;  // The keys, the results, and the return slot.
+  std::array<uint64_t, 6> words;  // The keys, the results, and the return slot.
 };
 
 struct SearchState {
   static constexpr uint32_t kResultCount = 1 << 13;
+  static constexpr size_t kMaxWordCount = 14;
 
-  std::array<SearchResult, kResultCount> results;
   // These describe the running loop.
   uint64_t result_offset;  // In `results`.
   int64_t negated_budget;  // At its start.
   bool is_rejected;        // Its result must not be stored.
+
+  std::array<SearchResult, kResultCount> results;
+  // Few loops have more words than a SearchResult.
+  std::array<std::array<uint64_t, 8>, kResultCount> further_words;
 };
 
 struct SearchLoop {

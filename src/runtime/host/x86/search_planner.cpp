@@ -112,7 +112,7 @@ class SearchPlanner {
     const size_t word_count =
         loop.keys.size() + loop.results.size() + (loop.has_live_return_slot ? 1 : 0);
     if (((live_before | live_after) & kAllFlags) != 0 || (key_state_ & kReturnSlot) != 0 ||
-        dead_before.size() < 2 || dead_after.empty() || word_count > SearchResult::kMaxWordCount) {
+        dead_before.size() < 2 || dead_after.empty() || word_count > SearchState::kMaxWordCount) {
       return std::nullopt;
     }
     loop.entry_register = dead_before[0];

@@ -57,7 +57,7 @@ Translator::Translator() {
   // Native code does not use %gs: ptrace rejects this base, so a debugger could not set registers.
   asm volatile("wrgsbase %0" : : "r"(-kShadowDistance));
   // The tables are sparse, and the first two are filled here anyway. The advice may fail.
-  call_kernel(SYS_madvise, kTranslatorData.begin, kTranslatorData.size(), MADV_HUGEPAGE);
+  call_kernel(SYS_madvise, kTranslatorData.begin, 2 * kMebibyte, MADV_HUGEPAGE);
   TranslatorData& data = get_translator_data();
   data.indirect_entries.fill(cache_.cold.get_address());
   cache_.emit_exit({TranslatorExit::Kind::kIndirectLink});

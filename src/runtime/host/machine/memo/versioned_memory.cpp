@@ -14,6 +14,7 @@ void VersionedMemory::start_tracking(const PageProtections& protections) {
   enforce_protections(protections, kPageFlags, false);
   instance_ = this;
   page_tracker->prepare_page = prepare_page;
+  page_tracker->find_page_hash = find_page_hash;
   copy_records_.begin = copy_records_.end = to_address(reserve_growing_memory(64 * kGibibyte));
   for (const AddressRange& range : list_constant_ranges()) {
     for (uint64_t page = range.begin / kPageSize; page < range.end / kPageSize; ++page) {
@@ -47,6 +48,14 @@ bool VersionedMemory::is_mapped(uint64_t page) {
   // The page may belong to a thread that no schedule has created yet.
   get_page(page).state = State::kUnseen;
   return false;
+}
+
+// The running segment's writes are not committed yet.
+const ContentHash* VersionedMemory::find_page_hash(uint64_t page) {
+  if (get_page_flag(page) == kWritablePage || page_tracker->statuses[page].is_watched)
+    return nullptr;
+  const PageContent* content = instance_->get_current_page(page).content;
+  return content != nullptr ? &instance_->store_.get_hash(content) : nullptr;
 }
 
 bool VersionedMemory::probe_write_permission(uint64_t page) {

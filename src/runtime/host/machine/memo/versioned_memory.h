@@ -84,6 +84,9 @@ class VersionedMemory {
   // interned.
   static void prepare_page(TouchedPage& touched, bool is_write);
 
+  // PageTracker::find_page_hash.
+  static const ContentHash* find_page_hash(uint64_t page);
+
   // A page that translated code has just touched.
   struct Commit {
     TouchedPage touched;

@@ -1,11 +1,10 @@
 #include "runtime/host/x86/loops/reduction_loop.h"
 
-#include <Zydis/Zydis.h>
-
 #include <algorithm>
 #include <numeric>
 
 #include "runtime/host/shadow/marks.h"
+#include "runtime/host/x86/loops/loop_instruction.h"
 
 namespace heddle::runtime {
 namespace {
@@ -26,17 +25,6 @@ enum OrderCondition : uint8_t {
   kSignedAtMost = 14,
   kSignedGreater = 15,
 };
-
-struct LoopInstruction : ZydisDecodedInstruction {
-  const Instruction* summary;
-  ZydisDecodedOperand operands[ZYDIS_MAX_OPERAND_COUNT];
-};
-
-Register find_general_register(ZydisRegister reg) {
-  const ZydisRegister enclosing = ZydisRegisterGetLargestEnclosing(ZYDIS_MACHINE_MODE_LONG_64, reg);
-  const bool is_general = enclosing >= ZYDIS_REGISTER_RAX && enclosing <= ZYDIS_REGISTER_R15;
-  return is_general ? static_cast<Register>(enclosing - ZYDIS_REGISTER_RAX) : kNoRegister;
-}
 
 bool is_flags_operand(const ZydisDecodedOperand& operand) {
   return operand.type == ZYDIS_OPERAND_TYPE_REGISTER && operand.reg.value == ZYDIS_REGISTER_RFLAGS;
@@ -537,7 +525,11 @@ std::optional<ReductionLoop> find_reduction_loop(GuestCode& code, uint64_t addre
       return std::nullopt;
     }
   }
-  return analysis.finish_loop();
+  std::optional<ReductionLoop> loop = analysis.finish_loop();
+  if (loop && loop->accumulators.size() == 1) {
+    loop->affine_accumulator = find_affine_accumulator(body, loop->accumulators[0]);
+  }
+  return loop;
 }
 
 }  // namespace heddle::runtime

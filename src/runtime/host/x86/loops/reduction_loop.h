@@ -8,6 +8,7 @@
 
 #include "runtime/host/support/content_hash.h"
 #include "runtime/host/x86/guest_code.h"
+#include "runtime/host/x86/loops/affine_accumulator.h"
 
 namespace heddle::runtime {
 
@@ -69,6 +70,7 @@ struct ReductionLoop {
 
   // The other registers that an iteration passes to the next one.
   std::vector<Register> accumulators;
+  std::optional<AffineAccumulator> affine_accumulator;
   // The linear values on which the accumulators depend.
   std::vector<LinearValue> parameters;
   // Identifies the accumulators' next values as a function of the accumulators, the parameters and

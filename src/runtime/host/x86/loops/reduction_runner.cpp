@@ -49,7 +49,10 @@ bool is_readable_range(AddressRange range, uint64_t stack_pointer) {
   }
   for (uint64_t page = range.begin & -kPageSize; page < range.end; page += kPageSize) {
     uint8_t byte = 0;
-    if (!heddle_copy_or_fail(&byte, to_pointer(page), sizeof byte)) return false;
+    if (page_tracker->find_page_hash(page / kPageSize) == nullptr &&
+        !heddle_copy_or_fail(&byte, to_pointer(page), sizeof byte)) {
+      return false;
+    }
   }
   return true;
 }
@@ -193,33 +196,74 @@ bool ReductionRunner::can_read_operands(const ReductionLoop& loop, const LoopVar
 void ReductionRunner::run_chunk(const LoopSite& site, LoopVariables& variables,
                                 uint64_t iteration_count) {
   const ReductionLoop& loop = site.loop;
-  key_words_ = {loop.function_hash.low, loop.function_hash.high, iteration_count};
-  for (const Register reg : loop.accumulators) key_words_.push_back(variables[reg]);
-  for (const LinearValue& value : loop.parameters) key_words_.push_back(value.evaluate(variables));
-  for (const ReadStream& stream : loop.streams) {
-    if (!stream.is_operand) continue;
-    const AddressRange range = get_stream_range(loop, stream, variables, iteration_count);
-    const ContentHash content = hash_content(to_pointer(range.begin), range.size());
-    key_words_.insert(key_words_.end(), {content.low, content.high});
-  }
-  const ContentHash key = hash_content(key_words_.data(), std::span(key_words_).size_bytes());
-
-  Result& result = results_[key.high % kResultCount];
-  if (result.key != key) {
-    ReductionFrame& frame = get_translator_data().reduction_frame;
-    std::copy_n(variables.begin(), kRegisterCount, frame.registers.begin());
-    frame.iteration_count = iteration_count;
-    site.run_iterations();
-    result.key = key;
-    for (size_t index = 0; index < loop.accumulators.size(); ++index) {
-      result.accumulators[index] = frame.registers[loop.accumulators[index]];
-    }
+  Accumulators result{};
+  if (const std::optional<AffineAccumulator>& affine = loop.affine_accumulator) {
+    uint64_t& accumulator = variables[loop.accumulators[0]];
+    const uint64_t start = accumulator;
+    // One iteration from two start values gives the bits of the factor that matter.
+    const uint64_t unit = affine->low_mask + 1;
+    accumulator = (start & affine->low_mask) + unit;
+    const uint64_t raised_value = compute_result(site, variables, 1)[0];
+    accumulator -= unit;
+    const uint64_t factor = (raised_value - compute_result(site, variables, 1)[0]) / unit;
+    result[0] = affine->extend_result(find_result(site, variables, iteration_count)[0], start,
+                                      factor, iteration_count);
+  } else {
+    result = find_result(site, variables, iteration_count);
   }
   for (size_t index = 0; index < kRegisterCount; ++index) {
     variables[index] += iteration_count * loop.strides[index];
   }
   for (size_t index = 0; index < loop.accumulators.size(); ++index) {
-    variables[loop.accumulators[index]] = result.accumulators[index];
+    variables[loop.accumulators[index]] = result[index];
+  }
+}
+
+ReductionRunner::Accumulators ReductionRunner::find_result(const LoopSite& site,
+                                                           const LoopVariables& variables,
+                                                           uint64_t iteration_count) {
+  const ReductionLoop& loop = site.loop;
+  key_words_ = {loop.function_hash.low, loop.function_hash.high, iteration_count};
+  for (const Register reg : loop.accumulators) key_words_.push_back(variables[reg]);
+  for (const LinearValue& value : loop.parameters) key_words_.push_back(value.evaluate(variables));
+  for (const ReadStream& stream : loop.streams) {
+    if (stream.is_operand) {
+      add_content_to_key(get_stream_range(loop, stream, variables, iteration_count));
+    }
+  }
+  const ContentHash key = hash_content(key_words_.data(), std::span(key_words_).size_bytes());
+
+  ResultSet& results = results_[key.high % kSetCount];
+  if (auto* known = std::ranges::find(results, key, &Result::key); known != results.end()) {
+    return known->accumulators;
+  }
+  std::shift_right(results.begin(), results.end(), 1);
+  results[0] = {key, compute_result(site, variables, iteration_count)};
+  return results[0].accumulators;
+}
+
+ReductionRunner::Accumulators ReductionRunner::compute_result(const LoopSite& site,
+                                                              const LoopVariables& variables,
+                                                              uint64_t iteration_count) {
+  ReductionFrame& frame = get_translator_data().reduction_frame;
+  std::copy_n(variables.begin(), kRegisterCount, frame.registers.begin());
+  frame.iteration_count = iteration_count;
+  site.run_iterations();
+  Accumulators result{};
+  for (size_t index = 0; index < site.loop.accumulators.size(); ++index) {
+    result[index] = frame.registers[site.loop.accumulators[index]];
+  }
+  return result;
+}
+
+// The pieces count from the start of `range`, so the key does not depend on its address.
+void ReductionRunner::add_content_to_key(AddressRange range) {
+  for (uint64_t begin = range.begin; begin < range.end; begin += kPageSize) {
+    const uint64_t size = std::min(range.end - begin, kPageSize);
+    const bool is_page = begin % kPageSize == 0 && size == kPageSize;
+    const ContentHash* known = is_page ? page_tracker->find_page_hash(begin / kPageSize) : nullptr;
+    const ContentHash hash = known != nullptr ? *known : hash_content(to_pointer(begin), size);
+    key_words_.insert(key_words_.end(), {hash.low, hash.high});
   }
 }
 

@@ -33,7 +33,7 @@ class ReductionRunner {
 
  private:
   static constexpr size_t kMaxAccumulatorCount = 6;
-  static constexpr uint64_t kResultCount = uint64_t{1} << 15;
+  static constexpr uint64_t kSetCount = uint64_t{1} << 17;
 
   struct LoopSite {
     ReductionLoop loop;
@@ -44,10 +44,13 @@ class ReductionRunner {
     uint32_t short_run_count = 0;  // Consecutive ones.
   };
 
+  using Accumulators = std::array<uint64_t, kMaxAccumulatorCount>;
+
   struct Result {
     ContentHash key;
-    std::array<uint64_t, kMaxAccumulatorCount> accumulators;
+    Accumulators accumulators;
   };
+  using ResultSet = std::array<Result, 4>;  // The newest one first.
 
   // Returns null unless a supported loop starts at `guest_address`.
   LoopSite* find_site(uint64_t guest_address);
@@ -57,13 +60,19 @@ class ReductionRunner {
   bool can_read_operands(const ReductionLoop& loop, const LoopVariables& variables,
                          uint64_t iteration_count) const;
   void run_chunk(const LoopSite& site, LoopVariables& variables, uint64_t iteration_count);
+  // These two return the accumulators after `iteration_count` iterations.
+  Accumulators find_result(const LoopSite& site, const LoopVariables& variables,
+                           uint64_t iteration_count);
+  static Accumulators compute_result(const LoopSite& site, const LoopVariables& variables,
+                                     uint64_t iteration_count);
+  void add_content_to_key(AddressRange range);
 
   CodeCache& cache_;
   GuestCode& code_;
   tsl::robin_map<uint64_t, std::unique_ptr<LoopSite>, AddressHash> sites_;
   tsl::robin_set<uint64_t, AddressHash> exit_addresses_;
-  Result* const results_ =
-      reinterpret_cast<Result*>(reserve_host_memory(kResultCount * sizeof(Result)));
+  ResultSet* const results_ =
+      reinterpret_cast<ResultSet*>(reserve_host_memory(kSetCount * sizeof(ResultSet)));
   std::vector<uint64_t> key_words_;  // A buffer that is kept between calls.
 };
 
