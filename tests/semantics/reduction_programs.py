@@ -56,7 +56,7 @@ OPERATIONS = [
     "mov %{b[0]}, %r10; shr $56, %r10; xor (%r15, %r10, 4), %{a[0]}",
     "mov %{b[0]}, %r10; and $63, %r10d; xor (%r15, %r10, 8), %{a[0]}",
 ]
-# Each has the one accumulator `a`. The first ones are affine in its high bits, and the others nearly.
+# Each has the one accumulator `a`. The first five are affine in its high bits; the others nearly.
 HASH_OPERATIONS = [
     "movzbl {half}, %r10d; xor %r10, %{a[0]}; imul %{b[0]}, %{a[0]}",
     "movzbl {half}, %r10d; xor %r10d, %{a[1]}; imul ${n} * 2 + 1, %{a[1]}, %{a[1]}",
