@@ -91,6 +91,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [One view for the dashboard and the HTML report](dashboard.md)
 - [Runs of many small programs](many-small-programs.md)
 - [Spending a deadline](spending-a-deadline.md)
+- [The morning report](morning-report.md)
 - [Auditing a large incomplete program](parallel-audit.md)
 
 ## Tests and reviews

@@ -45,4 +45,3 @@ With `--fail-fast`, a sample first ended a run just before the passes reached th
 
 - A run with no more programs than slots plans in steps of 250 ms, and still completes 2 of 6 equal programs where 3 fit (`DISABLED_AShortDeadlineCompletesAsManyProgramsAsFit`).
 - A slot of its own is not moved during its root, so a root of minutes keeps it. A batch item is cancelled after 5 to 10 s.
-- `diff` ignores sampled bugs, and a baseline's samples are not copied with its chunks.

@@ -183,6 +183,13 @@ def test_request_without_an_answer_is_visible_at_any_scroll_position(
     browser.find_element(By.CSS_SELECTOR, "#error:empty")
 
 
+def test_view_of_the_nodes_shows_an_outage_of_the_cluster(browser, dashboard_url):
+    browser.get(dashboard_url + "#nodes")
+    replace_responses(browser, "runs", "() => { throw Error('no majority'); }")
+    wait_until(lambda: read_texts(browser, "#error") == ["Cannot update: no majority"])
+    assert len(read_texts(browser, ".node")) == 1000
+
+
 def test_long_timeline_opens_at_its_failure_and_numbers_its_steps(browser, dashboard_url):
     browser.get(dashboard_url + "#runs/long_prefix")
     assert is_in_viewport(browser, browser.find_element(By.CSS_SELECTOR, "circle.failure"))

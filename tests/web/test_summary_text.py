@@ -25,9 +25,10 @@ def test_first_40_lines_have_every_part_in_order(program_count):
         f"in {count:,} program",
         "Causes of blocking",
         f"{2 * count:,} programs: not supported: fork at test_8.c:9, or similar",
+        "long long long",
         f"{2 * count:,} programs: covered 1 switch; reaching 2 switches takes",
         f"{5 * count:,} programs: covered 2 switches",
-        "set --max-switches 1, which every unfinished program has covered",
+        "set --max-switches 1, which all of them have covered",
         "Set --cpu-count 2",
         f"heddle resume --data-dir 'my data' suite-{program_count} --deadline 90s",
     ]

@@ -60,13 +60,14 @@ void append_limit_steps(const RunReport& report, const RunSummary& summary, int6
   }
   if (max_switches) {
     steps.push_back({fmt::format(
-        "For a run that completes, set --max-switches {}{}.", *max_switches,
+        "To complete the unfinished programs, set --max-switches {}{}.", *max_switches,
         covered_count == unfinished_count
-            ? ", which every unfinished program has covered"
-            : fmt::format(" and a longer --deadline; {} of the {} unfinished programs got that far",
+            ? ", which all of them have covered"
+            : fmt::format(" and a longer --deadline; {} of the {} got that far",
                           format_count(covered_count), format_count(unfinished_count)))});
   } else if (unfinished_count > 0) {
-    steps.push_back({"For a run that completes, set --max-switches 1 and a longer --deadline."});
+    steps.push_back(
+        {"To complete the unfinished programs, set --max-switches 1 and a longer --deadline."});
   }
   if (cpu_reader_count > 0) {
     steps.push_back(

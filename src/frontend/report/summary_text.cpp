@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <span>
+#include <sstream>
 #include <utility>
 
 #include "base/text.h"
@@ -24,9 +25,14 @@ struct Section {
   size_t opening_entry_count = 0;
 };
 
-// Returns the first line of `text`, cut between two characters if it is long.
-std::string shorten_text(const std::string& text) {
-  size_t size = std::min({text.size(), text.find('\n'), kMaxTextBytes});
+// Returns the words of `lines` as one line, cut between two characters if it is long.
+std::string shorten_text(const std::string& lines) {
+  std::istringstream words(lines);
+  std::string text;
+  for (std::string word; text.size() <= kMaxTextBytes && words >> word;) {
+    text += (text.empty() ? "" : " ") + word;
+  }
+  size_t size = std::min(text.size(), kMaxTextBytes);
   if (size == text.size()) return text;
   while (size > 0 && (text[size] & 0xc0) == 0x80) --size;
   return text.substr(0, size) + " ...";

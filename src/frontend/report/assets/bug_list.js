@@ -4,7 +4,7 @@ const BUG_STATUS_COLORS = { new: "failure", known: "warning", unverified: "muted
 const INITIAL_BUG_COUNT = 10;
 const BUG_PAGE_SIZE = 100;
 const MAX_NAMED_CASE_COUNT = 5;
-// With more bugs, all cards start closed, so that the list fits a screen.
+// The cards with the most urgent status start open, unless they would push the rest out of view.
 const MAX_INITIALLY_OPEN_COUNT = 3;
 const MAX_TRACE_RETRY_DELAY_MS = 60000;
 
@@ -55,7 +55,8 @@ class BugList {
     const openKeys = new Set([...this.element.querySelectorAll(".bug[open]")].map((card) => card.dataset.key));
     const limit = Number(selection.bugs) || INITIAL_BUG_COUNT;
     const shownBugs = bugs.filter((cases, index) => index < limit || openKeys.has(getBugKey(cases)));
-    const startsOpen = bugs.filter(([example]) => example.replay_command).length <= MAX_INITIALLY_OPEN_COUNT;
+    const urgentBugs = bugs.filter(([{ status, replay_command }]) => replay_command && status === bugs[0][0].status);
+    const startsOpen = (cases) => urgentBugs.length <= MAX_INITIALLY_OPEN_COUNT && urgentBugs.includes(cases);
     const statusChoices = Object.keys(BUG_STATUS_COLORS).map((status) =>
       [status, status === "new" && !report.baseline ? "bugs" : status.replace("_", " "),
         selectedBugs.filter(([example]) => example.status === status).length]);
@@ -69,7 +70,7 @@ class BugList {
       selectedBugs.length > 0 && createElement("div", { class: "row" }, createElement("h2", {}, "Bugs"),
         hasFilter && createFilterLinks(selection, "status", [["", "all", selectedBugs.length], ...statusChoices])),
       selectedBugs.length === 0 && selection.bug && createElement("p", { class: "warning" }, `No bug has the ID ${selection.bug}.`),
-      ...shownBugs.map((cases) => this.#createCard(report, cases, startsOpen)),
+      ...shownBugs.map((cases) => this.#createCard(report, cases, startsOpen(cases))),
       bugs.length > shownBugs.length && createLink({ ...selection, bugs: limit + BUG_PAGE_SIZE },
         `Show more of the remaining ${formatCount(bugs.length - shownBugs.length)}`));
     this.#observer.disconnect();
@@ -82,7 +83,7 @@ class BugList {
     const [bug] = cases;
     const output = report.texts[bug.output];
     const isTiming = bug.status === "timing_assumption";
-    const attributes = { class: "card bug", "data-key": getBugKey(cases), ...(startsOpen && bug.replay_command && { open: "" }) };
+    const attributes = { class: "card bug", "data-key": getBugKey(cases), ...(startsOpen && { open: "" }) };
     return createElement("details", attributes,
       createElement("summary", { class: "row" },
         report.baseline && !isTiming && createBadge(bug.status, BUG_STATUS_COLORS[bug.status]),

@@ -67,8 +67,10 @@ function createCode(text) {
   return createElement("code", {}, text);
 }
 
+// A long name wraps after a slash if it can.
 function createName(text) {
-  return createElement("bdi", { class: "name", title: text }, text);
+  return createElement("bdi", { class: "name", title: text },
+    text.split(/(?<=\/)/).map((part, index) => [index > 0 && createElement("wbr", {}), part]));
 }
 
 function createDetails(title, ...children) {

@@ -127,7 +127,7 @@ function createProgramTable({ status, sample, texts, baseline }, programs, selec
       [createStatusBadge(program.state === "complete" ? "complete" : status === "running" ? status : "incomplete", sample),
         program.reusedFrom && createElement("p", { class: "cause muted", title: `Reused from ${program.reusedFrom}` }, "reused"),
         program.warnings.slice(0, MAX_WARNING_COUNT).map((index) => createWarning(texts[index]))],
-      !sample && program.limits,
+      !sample && program.limits.split(/(?<=,) /).map((limit, index) => [index > 0 && " ", createElement("span", { class: "limit" }, limit)]),
       ...(hasSwitchColumn ? [program.completedSwitches !== null && formatCount(program.completedSwitches)] : []),
       ...passes.map(([first, last]) => createPassProgress(program, first, last)),
       formatCount(program.scheduleCount),

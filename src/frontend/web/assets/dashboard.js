@@ -134,6 +134,8 @@ function showSelectedView() {
   document.title = "Heddle";
   if (section === "nodes") {
     pollData(() => fetchText("nodes"), (status) => updateChildren(main, createNodeView(status)));
+    // The health of the nodes has an answer even during an outage, and the list of runs has none.
+    pollData(() => fetchText("runs"), () => {});
   } else if (run) {
     runView = pollRun(run);
   } else {
