@@ -136,7 +136,9 @@ SummaryText format_summary_text(const RunReport& report, const ReportOptions& op
                        options),
       make_group_section("Causes of blocking", run, summary.blocking_causes),
       make_group_section("Depth of the unfinished programs", run, summary.depths)};
-  select_opening_entries(sections, kMaxSummaryLineCount - totals.size() - steps.size() - 2);
+  select_opening_entries(
+      sections,
+      kMaxSummaryLineCount - std::min(kMaxSummaryLineCount, totals.size() + steps.size() + 2));
 
   SummaryText text;
   append_lines(text.opening, totals);
