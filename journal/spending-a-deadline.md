@@ -21,6 +21,11 @@ Three parts differ from "always take the cheapest unit":
 A wrong estimate is bounded without further state: a unit counts as at least a quarter of the time that its program has had. A factor of 1 would rotate programs that are all underestimated
 by half just before they finish.
 
+**A budget of 8 executor starts broke the equal share.** nng's 833 cases on 3 cores with 150 s have a share of 540 ms, and a start took about 200 ms. So 353 cases got 1.3 s each, and 480 never
+ran their root. The starts now count only up to the share, unless one start takes half of it: then not all roots fit anyway, and finishing some programs is better. A simulation of that case
+showed a second waste. An item that gave up in the passes of one preemption left with half of its budget unused, and needed another start for length 1. It now runs that length at once, which
+took the 150 programs from 282 starts and none complete to 171 starts and 14 complete, with one switch covered in all.
+
 ## Samples
 
 A slot of an oversized program runs samples for a quarter of the time of its slices. It draws a random first sample number, so there is no lease, no new pass and nothing to recover.

@@ -74,7 +74,7 @@ std::set<std::string> BatchPlanner::list_failing_workers(int64_t now_ms) const {
   return names;
 }
 
-v1::BatchItem BatchPlanner::make_item(uint32_t program_index, double first_budget_ms) const {
+v1::BatchItem BatchPlanner::make_item(uint32_t program_index, double equal_share_ms) const {
   const ProgramState& program = programs_[program_index];
   v1::BatchItem item;
   const bool is_measured = queue_.is_planned(program_index) && program.get_tree_estimate();
@@ -87,17 +87,18 @@ v1::BatchItem BatchPlanner::make_item(uint32_t program_index, double first_budge
     add_leases(program.list_open_leases(1), *item.mutable_first_length_leases());
   }
   *item.mutable_assignment() = program.get_assignment();
-  item.set_budget_ms(std::llround(is_measured
-                                      ? kTuning.batches.max_budget_ms
-                                      : std::clamp(first_budget_ms, kTuning.batches.min_budget_ms,
-                                                   kTuning.batches.max_budget_ms)));
+  item.set_equal_share_ms(std::llround(std::min<double>(equal_share_ms, kMaxRangeDurationMs)));
+  item.set_budget_ms(std::llround(
+      is_measured ? kTuning.batches.max_budget_ms
+                  : std::clamp(kTuning.batches.first_item_share * equal_share_ms,
+                               kTuning.batches.min_budget_ms, kTuning.batches.max_budget_ms)));
   return item;
 }
 
 std::optional<std::pair<uint32_t, v1::BatchItem>> BatchPlanner::find_next_item(
-    double first_budget_ms) {
+    double equal_share_ms) {
   while (const std::optional<uint32_t> index = queue_.find_batchable_program()) {
-    v1::BatchItem item = make_item(*index, first_budget_ms);
+    v1::BatchItem item = make_item(*index, equal_share_ms);
     if (!item.leases().empty()) return std::pair(*index, std::move(item));
     queue_.pop_batchable_program();
   }
@@ -125,7 +126,7 @@ size_t BatchPlanner::grant_batches(const std::vector<SlotHandle>& slots,
     v1::BatchReport& batch = *command.mutable_batch();
     double planned_ms = 0;
     do {
-      auto next = find_next_item(tuning.first_item_share * share_ms);
+      auto next = find_next_item(share_ms);
       if (!next) break;
       queue_.pop_batchable_program();
       batch.add_program_indexes(next->first);

@@ -40,8 +40,8 @@ class BatchPlanner {
 
   std::set<std::string> list_failing_workers(int64_t now_ms) const;
   // Returns the first program of the queue that has open keys, and its item.
-  std::optional<std::pair<uint32_t, v1::BatchItem>> find_next_item(double first_budget_ms);
-  v1::BatchItem make_item(uint32_t program_index, double first_budget_ms) const;
+  std::optional<std::pair<uint32_t, v1::BatchItem>> find_next_item(double equal_share_ms);
+  v1::BatchItem make_item(uint32_t program_index, double equal_share_ms) const;
   void hold_batch(const v1::BatchReport& batch);
 
   std::vector<ProgramState>& programs_;

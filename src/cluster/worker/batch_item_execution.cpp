@@ -5,8 +5,6 @@
 namespace heddle {
 namespace {
 
-// A program that leaves its item starts another executor later. So the budget is at least this many
-// starts, up to the limit.
 constexpr int64_t kMinStartupsPerBudget = 8;
 constexpr int64_t kMaxStartupBudgetUs = 2'000'000;
 // The first schedules of an executor are slow, so a lease's estimate counts only after this part of
@@ -15,6 +13,15 @@ constexpr int64_t kBudgetToTrialRatio = 16;
 // The passes of up to one preemption replace those of length 1 if they are at most this much
 // larger.
 constexpr double kMaxFirstPassesRatio = 3;
+
+// A program that leaves its item starts another executor later, so a slow start raises the budget.
+// That must not cost other programs their roots, unless those alone would take half of the run.
+int64_t choose_budget_us(const v1::BatchItem& item, int64_t startup_us) {
+  int64_t amortizing_us = std::min(kMinStartupsPerBudget * startup_us, kMaxStartupBudgetUs);
+  const int64_t share_us = 1000 * item.equal_share_ms();
+  if (2 * startup_us <= share_us) amortizing_us = std::min(amortizing_us, share_us - startup_us);
+  return std::max(1000 * item.budget_ms(), amortizing_us);
+}
 
 }  // namespace
 
@@ -55,8 +62,7 @@ BatchItemResult BatchItemExecution::run_item(Result<PinnedManifest> manifest) {
   create_executor(manifest);
   auto root = capture_result<Execution>([this] { return session_.warm_up_executor(); });
   const int64_t startup_us = get_time_us() - start_time_us;
-  budget_us_ = std::max(1000 * item_.budget_ms(),
-                        std::min(kMinStartupsPerBudget * startup_us, kMaxStartupBudgetUs));
+  budget_us_ = choose_budget_us(item_, startup_us);
   deadline_us_ = get_time_us() + budget_us_;
 
   v1::BatchItemReport& report = result_.report;
@@ -117,8 +123,14 @@ bool BatchItemExecution::run_planned_leases(const TreeEstimate& tree) {
             static_cast<double>(get_remaining_budget_us())) {
       return false;
     }
+    return run_leases(item_.leases());
   }
-  return run_leases(item_.leases());
+  if (run_leases(item_.leases())) return true;
+  // Length 1 may still fit, and would otherwise cost another start.
+  const v1::BatchItemReport& report = result_.report;
+  if (report.interrupted_lease_ms() > 0 && report.leases().rbegin()->pass() <= 1)
+    run_leases(item_.first_length_leases());
+  return false;
 }
 
 bool BatchItemExecution::run_leases(const Leases& leases) {

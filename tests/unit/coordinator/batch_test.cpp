@@ -174,6 +174,19 @@ TEST(BatchTest, ADeadlineCompletesMostOfTheEqualProgramsThatFit) {
   }
 }
 
+TEST(BatchTest, SlowStartsDoNotCostTheLastProgramsTheirTurn) {
+  SimulatedProgram program{{.thread_count = 2, .operation_count = 4}, {2}, 0, 200'000};
+  program.schedule_time_us = 1'200'000 / static_cast<int64_t>(count_schedules(program));
+  SimulatedCluster cluster({.worker_count = 3});
+  // The equal share is 600 ms, and a whole tree takes 1,400.
+  const RunReport report =
+      cluster.wait_for_run(cluster.submit_run(std::vector(150, program), {.deadline_ms = 30'000}));
+  for (const ProgramResult& result : report.result.programs) {
+    EXPECT_TRUE(result.is_complete || result.completed_switches >= 1U);
+  }
+  EXPECT_GT(count_complete_programs(report), 10);
+}
+
 // The costs are spread evenly over five orders of magnitude, from 10 ms on, in a mixed order.
 TEST(BatchTest, ADeadlineGoesToTheCheapestOfUnequalPrograms) {
   constexpr size_t kProgramCount = 300;
