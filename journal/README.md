@@ -103,4 +103,5 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Following the manual on an installed system](installation-check.md)
 - [The code against its libraries' contracts](library-contracts.md)
 - [Design review](design-review.md)
+- [The fixes of earlier releases](release-fixes.md)
 - [The test cycle](test-cycle.md)
