@@ -13,6 +13,7 @@ pytestmark = pytest.mark.usefixtures("unconditional_memoization")
 POLLING_LOOPS = [
     "poll_flag",
     "poll_two_flags",
+    "poll_through_calls",
     "fail_exchanges",
     "count_polls",
     "start_scan",
@@ -79,6 +80,8 @@ def test_fusion_changes_no_switch_point_of_polling_loops(client, tmp_path, level
     binary = compile_program("fixtures/tight_loops.c", flags=[level])
     entries = [
         make_entry(binary, "poll_flag", 600, 0, "stop_after_sleep"),
+        make_entry(binary, "poll_through_calls", 900, 0, "set_stop_flag"),
+        make_entry(binary, "poll_flag", 2500, 0, "set_stop_flag", max_steps=20_000),
         make_entry(binary, "start_scan", 600, 300, "set_stop_flag"),
         make_entry(binary, "saturate_backoff", 0, 300, "set_stop_flag"),
         make_entry(binary, "saturate_backoff", 0, 40, "set_stop_flag"),
@@ -88,7 +91,7 @@ def test_fusion_changes_no_switch_point_of_polling_loops(client, tmp_path, level
         make_entry(binary, "time_polls", 1100, 0, "set_stop_flag"),
     ]
     assert compare_records(client, tmp_path, entries) == {"pass"}
-    assert min(read_profile_column(tmp_path, "fused")[:3]) > 0
+    assert min(read_profile_column(tmp_path, "fused")[:5]) > 0
 
 
 def test_fusion_hides_no_race(client, tmp_path):
@@ -119,9 +122,9 @@ def test_fusion_hides_no_store_or_allocation(client, tmp_path):
     assert compare_records(client, tmp_path, entries) == {"pass"}
 
 
-def test_fusion_hides_no_end_of_a_scope(client, tmp_path):
+def test_fusion_hides_no_end_of_a_frame(client, tmp_path):
     binary = compile_program("fixtures/tight_loops.c", flags=["-O2"])
-    entries = [make_entry(binary, "end_scope_once", 600, 300, "write_local", max_switch_step=20)]
+    entries = [make_entry(binary, "end_frame_once", 600, 300, "write_local", max_switch_step=20)]
     assert compare_records(client, tmp_path, entries) != {"pass"}
 
 

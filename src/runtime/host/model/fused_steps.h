@@ -24,6 +24,16 @@ inline uint64_t hash_arrival(const Context& context, const Request& request) {
   return hash_words(context) ^ std::rotl(hash_words(request), 1);
 }
 
+// Nearly every spin has such an operation. At any other, the stack is hashed only once the
+// registers have repeated, which saves most of that work and delays the detection by an iteration.
+inline bool is_typical_of_spin(const RequestHeader& header) {
+  using enum OperationKind;
+  const OperationKind kind = header.operation;
+  return kind == kAtomicLoad || kind == kAtomicExchange || kind == kAtomicCompareExchange ||
+         kind == kYield || kind == kSleep ||
+         (header.wait_mode == WaitMode::kTry && is_lock_operation(kind));
+}
+
 // What one step of a loop has in common with the same step of all other iterations.
 struct LoopStep {
   struct Site {
@@ -70,8 +80,8 @@ struct FusionPlan {
   // Whether an operation changes its object. If so, the iterations may access different memory.
   bool has_change;
   bool checks_frames;
-  // Whether all iterations must have the hash_arrival values `arrival_hashes` and differ in the top
-  // of the stack. Otherwise they must differ in those values.
+  // Whether arrivals may differ only in the top of the stack, and not in hash_arrival. If so, those
+  // that are not typical of a spin must have the values `arrival_hashes`.
   bool compares_stacks;
   std::array<uint64_t, kMaxFusedPeriod> arrival_hashes;
 };

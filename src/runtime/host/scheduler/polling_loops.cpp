@@ -153,6 +153,40 @@ uint64_t PollingLoops::count_uneventful_steps(uint32_t step, const UseCounts& us
   return std::max<int64_t>(count, 0);
 }
 
+uint32_t PollingLoops::skip_idle_iterations(uint32_t step, std::span<UseCounts* const> use_counts,
+                                            uint32_t max_count) {
+  const auto period = static_cast<uint32_t>(use_counts.size());
+  if (!idle_steps_.is_long || idle_steps_.end != step || idle_steps_.begin + 2 * period > step) {
+    return 0;
+  }
+  uint32_t count = max_count;
+  for (size_t index = 0; index < loops_.size(); ++index) {
+    const Loop& loop = loops_[index];
+    const PollLimit& limit = kPollLimits[index];
+    const auto is_new = [&](const UseCounts* counts) {
+      return (*counts)[index].count <= limit.same_object_count + period;
+    };
+    if (!loop.is_repeating || loop.first_repeated_step + period > step ||
+        std::ranges::any_of(use_counts, is_new)) {
+      return 0;
+    }
+    if (loop.is_extended) continue;
+    count = std::min(
+        count,
+        (limit.total_count - std::min(limit.total_count, series_[index].poll_count)) / period);
+  }
+
+  const uint32_t step_count = count * period;
+  if (is_extended()) undo_log_.modify(extended_step_count_) += step_count;
+  undo_log_.modify(idle_steps_).end += step_count;
+  for (size_t index = 0; index < loops_.size(); ++index) {
+    undo_log_.modify(series_)[index].poll_count += step_count;
+    undo_log_.modify(loops_[index].last_poll_step) += step_count;
+    for (UseCounts* counts : use_counts) undo_log_.modify(*counts)[index].count += count;
+  }
+  return count;
+}
+
 bool PollingLoops::can_extend(const Loop& loop, const Step& step) const {
   return !waiting_loop_identities_.contains(loop.identity) &&
          has_spare_steps(step.remaining_step_count);

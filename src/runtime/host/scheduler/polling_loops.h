@@ -70,6 +70,12 @@ class PollingLoops {
   uint64_t count_uneventful_steps(uint32_t step, const UseCounts& use_counts,
                                   bool makes_progress) const;
 
+  // The steps from `step` on repeat the last iteration, whose steps have polled the objects with
+  // `use_counts` without a change. Has the effect of up to `max_count` such iterations if they only
+  // raise counters, but ignores the limits of an extension. Returns their number.
+  uint32_t skip_idle_iterations(uint32_t step, std::span<UseCounts* const> use_counts,
+                                uint32_t max_count);
+
   bool is_extended() const { return loops_[0].is_extended || loops_[1].is_extended; }
   uint32_t get_extended_step_count() const { return extended_step_count_; }
   // Extensions and ineffective yields start only in the first quarter of max_steps, so that they

@@ -49,11 +49,17 @@ void Scheduler::execute_default_steps(uint32_t step_limit) {
 
 void Scheduler::execute_fused_steps() {
   const ThreadId thread = options_.default_thread;
-  for (uint32_t count = std::min(fusion_.get_fused_step_count(), count_steps_with_same_choice());
-       count != 0; --count) {
+  constexpr uint32_t kSkipIntervalStepCount = 12;  // A multiple of each period.
+  const uint32_t count = std::min(fusion_.get_fused_step_count(), count_steps_with_same_choice());
+  for (uint32_t index = 1; index <= count; ++index) {
     count_step({});
     time_.begin_step(thread, thread);
     fusion_.apply_fused_step();
+    if (index == count || fusion_.get_fused_step_count() % kSkipIntervalStepCount != 0) continue;
+    const uint32_t skipped_count = fusion_.skip_fused_steps(count - index);
+    state_.progress.step_count += skipped_count;
+    state_.progress.sequential_step_count += is_sequential_step_ ? skipped_count : 0;
+    index += skipped_count;
   }
 }
 

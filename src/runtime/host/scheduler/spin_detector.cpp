@@ -16,16 +16,6 @@ constexpr uint32_t kMaxRepeatedSpinCount = 32;
 // A loop that no thread interrupts for this many iterations advances by single steps again.
 constexpr uint64_t kCounterStopsPerInterruption = 4;
 
-// Nearly every spin has such an operation. At any other, the stack is hashed only once the
-// registers have repeated, which saves most of that work and delays the detection by an iteration.
-bool is_typical_of_spin(const RequestHeader& header) {
-  using enum OperationKind;
-  const OperationKind kind = header.operation;
-  return kind == kAtomicLoad || kind == kAtomicExchange || kind == kAtomicCompareExchange ||
-         kind == kYield || kind == kSleep ||
-         (header.wait_mode == WaitMode::kTry && is_lock_operation(kind));
-}
-
 constexpr uint32_t kPrefetchedVisitCount = 4;
 constexpr int kStackTagBits = 16;
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/host/detect/stack_lifetime.h"
+
 namespace heddle::runtime {
 namespace {
 
@@ -72,6 +74,7 @@ bool StepFusion::can_fuse_operation(const SuspendedThread& suspended) const {
          !is_plain_access(header) && !header.is_silent && header.size <= sizeof(uint64_t) &&
          (header.atomic_flags & kLargeObjectFlag) == 0 && object->dependents.empty() &&
          get_stack_range(thread_).contains(context.rsp) &&
+         !get_dead_range(thread_, &context).contains(request.object) &&
          !state_.detector.get_watched_granules().intersects(
              {request.object, request.object + header.size});
 }
@@ -166,15 +169,22 @@ uint32_t StepFusion::choose_step_count(uint32_t max_step_count) const {
 }
 
 bool StepFusion::choose_comparison() {
-  uint32_t repeated_count = 0;
+  const auto get_hash = [&](uint32_t distance) {
+    return state_.spins.get_arrival_hash(thread_, distance);
+  };
+  plan_.compares_stacks = false;
+  bool can_compare_stacks = true;
   for (uint32_t distance = 0; distance < plan_.period; ++distance) {
-    const uint64_t hash = state_.spins.get_arrival_hash(thread_, distance);
-    plan_.arrival_hashes[(plan_.period - distance) % plan_.period] = hash;
-    repeated_count +=
-        hash == state_.spins.get_arrival_hash(thread_, distance + plan_.period) ? 1 : 0;
+    const uint32_t position = (plan_.period - distance) % plan_.period;
+    const bool is_typical =
+        is_typical_of_spin(std::bit_cast<RequestHeader>(plan_.steps[position].site.header));
+    plan_.arrival_hashes[position] = is_typical ? 0 : get_hash(distance);
+    can_compare_stacks &= is_typical || get_hash(distance) == get_hash(distance + plan_.period);
+    for (uint32_t offset = 1; offset <= plan_.period; ++offset) {
+      plan_.compares_stacks |= get_hash(distance) == get_hash(distance + offset);
+    }
   }
-  plan_.compares_stacks = repeated_count != 0;
-  return repeated_count % plan_.period == 0;
+  return can_compare_stacks || !plan_.compares_stacks;
 }
 
 bool StepFusion::start_fusion(uint32_t max_step_count) {
@@ -237,6 +247,25 @@ void StepFusion::apply_fused_step() {
   if (--remaining_step_count_ != 0) return;
   phase_ = Phase::kConfirming;
   state_.is_step_fused = false;
+}
+
+uint32_t StepFusion::skip_fused_steps(uint32_t max_count) {
+  // A last iteration shows whether a limit has been passed.
+  const uint32_t iteration_count = std::min(max_count, remaining_step_count_ - 1) / plan_.period;
+  if (position_ != 0 || iteration_count < 2 || plan_.has_change ||
+      time_.get_time_slices().is_tracked(thread_) || loops_.get_ineffective_yields().is_active()) {
+    return 0;
+  }
+  std::array<UseCounts*, kMaxFusedPeriod> use_counts{};
+  for (uint32_t position = 0; position < plan_.period; ++position) {
+    use_counts[position] = &objects_[position]->use_counts;
+  }
+  const uint32_t count =
+      plan_.period * loops_.get_polling_loops().skip_idle_iterations(
+                         state_.progress.step_count, std::span(use_counts).first(plan_.period),
+                         iteration_count - 1);
+  remaining_step_count_ -= count;
+  return count;
 }
 
 // The other registers and operands are those after the last fused step.

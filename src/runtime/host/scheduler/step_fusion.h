@@ -29,6 +29,9 @@ class StepFusion {
   // The fused steps that remain, and the effects of the next one.
   uint32_t get_fused_step_count() const { return remaining_step_count_; }
   void apply_fused_step();
+  // Has the effects of up to `max_count` calls of that function, if those only raise counters. The
+  // caller must then count the steps. Returns their number.
+  uint32_t skip_fused_steps(uint32_t max_count);
   // Call this after each other default step, with ThreadRunner::get_only_segment.
   void end_step(ThreadId thread, const SegmentResult* segment) {
     is_in_loop() ? compare_step(segment) : search_loop(thread);
@@ -83,7 +86,7 @@ class StepFusion {
   bool can_fuse_step(const LoopStep& step, const SegmentResult& segment) const;
   // Returns 0 if too few steps can be fused.
   uint32_t choose_step_count(uint32_t max_step_count) const;
-  // Returns false if the registers repeat at only some steps of the iteration.
+  // Returns false if the arrivals can be compared neither by registers nor by stacks.
   bool choose_comparison();
   bool start_fusion(uint32_t max_step_count);
   void move_to_position(uint32_t position);

@@ -136,7 +136,9 @@ bool FusionRunner::add_visit(uint32_t position, uint64_t previous_state) {
   }
   FusedSteps::Visit visit{hash_arrival(context_, request_), 0, previous_state};
   if (plan_->compares_stacks) {
-    if (visit.hash != plan_->arrival_hashes[position]) return false;
+    if (!is_typical_of_spin(request_.header) && visit.hash != plan_->arrival_hashes[position]) {
+      return false;
+    }
     visit.stack_top_hash = machine_.hash_stack_top(thread_, context_);
   }
   if (!visit_keys_.insert(visit.get_key()).second) return false;
