@@ -11,9 +11,10 @@
 #include <charconv>
 #include <mutex>
 #include <thread>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "base/metrics.h"
+#include "base/task_scope.h"
 #include "rpc/grpc_support.h"
 #include "rpc/socket_listener.h"
 
@@ -31,6 +32,13 @@ struct PendingLoad {
   std::atomic<size_t> response_bytes = 0;
 };
 
+// What a certificate says.
+struct Peer {
+  uint32_t role = kClientRole;
+  std::string serial_number;
+  Caller caller;
+};
+
 struct IncomingCall {
   explicit IncomingCall(PendingLoad& load) : load(load) { ++load.call_count; }
   ~IncomingCall() {
@@ -46,6 +54,7 @@ struct IncomingCall {
   PendingLoad& load;
   grpc::GenericServerContext context;
   grpc::GenericServerAsyncReaderWriter stream{&context};
+  std::shared_ptr<const Peer> peer;
   grpc::ByteBuffer request;
   size_t request_bytes = 0;
   size_t response_bytes = 0;
@@ -137,18 +146,27 @@ struct GrpcServer::State : std::enable_shared_from_this<State> {
                         make_step_tag(&State::read_request, call));
   }
 
-  // A refusal in the handshake could not tell the caller its cause, so the first call with each
-  // certificate is checked instead.
-  bool is_caller_revoked(const grpc::ServerContext& context) {
-    if (revoked_certificates.get_serial_numbers().empty()) return false;
+  // Returns null if the caller's certificate is revoked or unreadable. A refusal in the handshake
+  // could not tell the caller its cause, and would not end an older connection.
+  std::shared_ptr<const Peer> identify_peer(const grpc::ServerContext& context) {
+    if (!uses_tls) return std::make_shared<Peer>();
     const auto values =
         context.auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
-    if (values.empty()) return true;
-    std::string certificate(values[0].data(), values[0].size());
-    if (accepted_certificates.contains(certificate)) return false;
-    if (revoked_certificates.is_revoked(certificate)) return true;
-    accepted_certificates.insert(std::move(certificate));
-    return false;
+    if (values.empty()) return nullptr;
+    const std::string certificate(values[0].data(), values[0].size());
+    std::shared_ptr<const Peer>& peer = peers_by_certificate[certificate];
+    if (!peer) {
+      auto parsed = capture_result<Peer>([&] {
+        const uint32_t role = get_certificate_role(context);
+        return Peer{
+            role, read_serial_number(certificate),
+            role == kClientRole ? read_caller(certificate) : Caller{.is_administrator = false}};
+      });
+      if (!parsed.is_ok()) return nullptr;
+      peer = std::make_shared<Peer>(std::move(parsed.get_value()));
+    }
+    return revoked_certificates.get_serial_numbers()->contains(peer->serial_number) ? nullptr
+                                                                                    : peer;
   }
 
   void read_request(const Call& call) {
@@ -161,7 +179,8 @@ struct GrpcServer::State : std::enable_shared_from_this<State> {
                                                 "version {}; install the same Heddle on both",
                                                 version, kRpcProtocolVersion)));
     }
-    if (is_caller_revoked(call->context)) {
+    call->peer = identify_peer(call->context);
+    if (!call->peer) {
       return send_error(call, Error(ErrorCode::kPermissionDenied,
                                     "the caller's certificate is revoked; use the current bundle"));
     }
@@ -184,13 +203,13 @@ struct GrpcServer::State : std::enable_shared_from_this<State> {
     }
     call->set_request_bytes(request.size());
     unanswered_calls.emplace(++last_call_id, call);
-    const uint32_t role = uses_tls ? get_certificate_role(call->context) : uint32_t{kClientRole};
     auto responder = std::make_shared<Responder>(weak_from_this(), last_call_id);
-    loop.post_task(0, [state = weak_from_this(), path = call->context.method(), role,
+    loop.post_task(0, [state = weak_from_this(), path = call->context.method(), peer = call->peer,
                        request = std::move(request), responder = std::move(responder)]() mutable {
       if (const auto self = state.lock()) {
-        self->handlers.dispatch_request(path, role, std::move(request),
-                                        std::bind_front(&Responder::send_response, responder));
+        self->handlers.dispatch_request(path, peer->role, std::move(request),
+                                        std::bind_front(&Responder::send_response, responder),
+                                        peer->caller);
       }
     });
   }
@@ -233,7 +252,7 @@ struct GrpcServer::State : std::enable_shared_from_this<State> {
   bool uses_tls = false;
   size_t max_pending_bytes = 0;
   RevocationList revoked_certificates;
-  std::unordered_set<std::string> accepted_certificates;
+  std::unordered_map<std::string, std::shared_ptr<const Peer>> peers_by_certificate;
   PendingLoad load;
   grpc::AsyncGenericService service;
   std::unique_ptr<grpc::ServerCompletionQueue> queue;

@@ -26,6 +26,8 @@ class GrpcTransport final : public Transport {
     client_.add_node_address(node_name, address);
   }
 
+  Caller get_caller() const override { return handlers_.get_caller(); }
+
   void connect_to_nodes() { client_.connect_to_nodes(); }
 
   const HandlerTable& get_handlers() const { return handlers_; }

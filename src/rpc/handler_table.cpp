@@ -24,8 +24,8 @@ void HandlerTable::register_handler(const std::string& path, uint32_t allowed_ro
 }
 
 void HandlerTable::dispatch_request(const std::string& path, uint32_t caller_roles,
-                                    std::string request,
-                                    const Callback<std::string>& respond) const {
+                                    std::string request, const Callback<std::string>& respond,
+                                    const Caller& caller) const {
   const auto found = entries_.find(path);
   if (found == entries_.end()) {
     return respond(Error(ErrorCode::kUnavailable, "the node does not serve the method " + path));
@@ -34,11 +34,13 @@ void HandlerTable::dispatch_request(const std::string& path, uint32_t caller_rol
     return respond(Error(ErrorCode::kPermissionDenied,
                          "the role in the caller's certificate may not call " + path));
   }
+  caller_ = &caller;
   try {
     found->second.handler(std::move(request), respond);
   } catch (const Error& error) {
     respond(error);
   }
+  caller_ = nullptr;
 }
 
 }  // namespace heddle

@@ -19,7 +19,9 @@ class HandlerTable {
 
   // Runs the handler of `path` if one of the Role bits in `caller_roles` permits it.
   void dispatch_request(const std::string& path, uint32_t caller_roles, std::string request,
-                        const Callback<std::string>& respond) const;
+                        const Callback<std::string>& respond, const Caller& caller = {}) const;
+  // That of the running handler.
+  const Caller& get_caller() const { return *caller_; }
 
  private:
   struct Entry {
@@ -28,6 +30,7 @@ class HandlerTable {
   };
 
   std::map<std::string, Entry> entries_;
+  mutable const Caller* caller_ = nullptr;
 };
 
 }  // namespace heddle

@@ -3,10 +3,15 @@
 #include <fmt/core.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <sys/stat.h>
 
+#include <array>
+#include <mutex>
 #include <optional>
 
 #include "base/error.h"
+#include "base/file.h"
+#include "base/log.h"
 
 namespace heddle {
 namespace {
@@ -89,20 +94,56 @@ RevocationList::RevocationList(std::string_view pem_text) {
   serial_numbers_ = std::move(serial_numbers);
 }
 
+struct RevocationList::FollowedFile {
+  std::string path;
+  std::shared_ptr<const SerialNumbers> serial_numbers;
+  std::array<int64_t, 4> version{};  // The inode, size and change time of the last reading.
+  std::mutex mutex;
+};
+
+void RevocationList::follow_file(std::string path) {
+  file_ = std::make_shared<FollowedFile>();
+  file_->path = std::move(path);
+  file_->serial_numbers = serial_numbers_;
+}
+
+std::shared_ptr<const RevocationList::SerialNumbers> RevocationList::get_serial_numbers() const {
+  if (!file_) return serial_numbers_;
+  const std::lock_guard lock(file_->mutex);
+  struct stat status {};
+  if (stat(file_->path.c_str(), &status) != 0) return file_->serial_numbers;
+  const std::array<int64_t, 4> version{static_cast<int64_t>(status.st_ino), status.st_size,
+                                       status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+  if (std::exchange(file_->version, version) == version) return file_->serial_numbers;
+  try {
+    auto merged =
+        std::make_shared<SerialNumbers>(*RevocationList(read_file(file_->path)).serial_numbers_);
+    merged->insert(file_->serial_numbers->begin(), file_->serial_numbers->end());
+    file_->serial_numbers = std::move(merged);
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kUnavailable) file_->version = {};  // Such as EMFILE.
+    log_error("cannot reload the revoked certificates",
+              {{"path", file_->path}, {"cause", error.what()}});
+  }
+  return file_->serial_numbers;
+}
+
 bool RevocationList::is_revoked(std::string_view pem_certificate) const {
-  if (serial_numbers_->empty()) return false;
+  const auto serial_numbers = get_serial_numbers();
+  if (serial_numbers->empty()) return false;
   if (pem_certificate.empty()) return true;
   const auto serial_number = read_next_serial_number(open_pem_text(pem_certificate).get());
-  return !serial_number || serial_numbers_->contains(*serial_number);
+  return !serial_number || serial_numbers->contains(*serial_number);
 }
 
 bool RevocationList::is_revoked(const X509* certificate) const {
-  if (serial_numbers_->empty()) return false;
+  const auto serial_numbers = get_serial_numbers();
+  if (serial_numbers->empty()) return false;
   unsigned char* data = nullptr;
   const int size = certificate != nullptr ? i2d_X509(certificate, &data) : 0;
   const auto serial_number = size > 0 ? decode_serial_number(data, size) : std::nullopt;
   OPENSSL_free(data);
-  return !serial_number || serial_numbers_->contains(*serial_number);
+  return !serial_number || serial_numbers->contains(*serial_number);
 }
 
 }  // namespace heddle

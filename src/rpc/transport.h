@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "rpc/caller.h"
 
 namespace heddle {
 
@@ -45,6 +46,8 @@ class Transport {
 
   // Names the address of a node that has joined since the start. A configured address stays.
   virtual void add_node_address(const std::string& /*node_name*/, const std::string& /*address*/) {}
+  // Call it only from a handler, before that returns, and only for a method of the client role.
+  virtual Caller get_caller() const { return {}; }
 };
 
 template <typename Message>

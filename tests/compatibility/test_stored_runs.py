@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 from compatibility.record_release import BLOCK_KEY_PREFIX, compile_recorded_program
-from support.client import Client
+from support.client import Client, run_heddle
 from support.etcd_data import open_etcd_data
 from support.local_cluster import start_cluster
 
@@ -177,10 +177,13 @@ def test_cluster_gives_the_same_answers_and_then_needs_no_etcd_data(release, tmp
                 call_etcd("kv/put", key=key, value=value)
         cluster.start_nodes()
 
+        run_heddle("cluster", "add-user", tmp_path, "alice", exit_codes=(0,))
+        user = Client("--cluster", tmp_path / "users/alice/cluster.toml")
         for run_id, schedules in fixture["running"].items():
             run = cluster.client.read_report("wait", run_id)
             assert run.report["status"] == "incomplete"
             assert set(map(tuple, schedules)) <= set(run.list_schedules())
+            user.run_command("delete", run_id, exit_codes=(4,))
             cluster.client.run_command("delete", run_id, exit_codes=(0,))
         cluster.stop_nodes()
         shutil.rmtree(tmp_path / "etcd-0/data")

@@ -10,6 +10,8 @@ struct SimulatedProcess : std::enable_shared_from_this<SimulatedProcess> {
   bool is_paused = false;
   std::vector<EventLoop::Task> deferred_tasks;
   std::map<std::string, Transport::Handler> handlers;
+  Caller identity;
+  Caller caller;  // Of the running handler.
 
   // Returns an event that runs `task` as part of this process.
   EventLoop::Task bind_task(EventLoop::Task task) {
@@ -49,6 +51,7 @@ void dispatch_request(SimulatedProcess& server, const PendingCall& call,
   if (handler == server.handlers.end()) {
     return respond(Error(ErrorCode::kUnavailable, server.name + " does not serve " + call.path));
   }
+  server.caller = call.caller->identity;
   try {
     handler->second(call.request, respond);
   } catch (const Error& error) {
@@ -135,6 +138,10 @@ void SimulatedNode::jump_clock(int64_t offset_ms) {
   unix_offset_ms_ += offset_ms;
   monotonic_offset_ms_ += std::max<int64_t>(offset_ms, 0);
 }
+
+Caller SimulatedNode::get_caller() const { return process_->caller; }
+
+void SimulatedNode::set_identity(Caller identity) { process_->identity = std::move(identity); }
 
 int64_t SimulatedNode::get_monotonic_time_ms() const {
   return simulation_.get_time_ms() + monotonic_offset_ms_;

@@ -117,6 +117,10 @@ class SimulatedNode final : public EventLoop, public Transport {
   // Roles are not checked.
   void register_handler(const std::string& path, uint32_t allowed_roles, Handler handler) override;
 
+  Caller get_caller() const override;
+  // The identity with which this node sends its requests.
+  void set_identity(Caller identity);
+
   int64_t max_blocking_delay_us = 50;  // Raise it to model a slow disk.
 
  private:

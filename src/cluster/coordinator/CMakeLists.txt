@@ -6,7 +6,7 @@ heddle_add_component(coordinator
           slot_assigner.cpp stall_monitor.cpp storage_manager.cpp
           subtree_selector.cpp upload_collector.cpp
           work_estimator.cpp worker_availability.cpp worker_registry.cpp
-          investigation.cpp result_checker.cpp
+          investigation.cpp permissions.cpp result_checker.cpp
   LIBRARIES heddle_explorer heddle_ledger heddle_proto heddle_run heddle_verifier)
 # The files share large headers, so one translation unit compiles several times faster.
 set_target_properties(heddle_coordinator PROPERTIES UNITY_BUILD ON)

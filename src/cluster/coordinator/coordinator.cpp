@@ -5,6 +5,7 @@
 #include "base/address.h"
 #include "base/text.h"
 #include "cluster/coordinator/demand_monitor.h"
+#include "cluster/coordinator/permissions.h"
 #include "cluster/coordinator/run_service.h"
 #include "cluster/coordinator/storage_manager.h"
 #include "search/schedule/binary_codec.h"
@@ -16,6 +17,7 @@ class Coordinator::Service {
   Service(EventLoop& loop, Transport& transport, MetadataStore& metadata,
           CoordinatorOptions options)
       : loop_(loop),
+        transport_(transport),
         options_(std::move(options)),
         ledger_(loop, transport,
                 {options_.storage_node_names, kTuning.lifecycle.ledger_timeout_ms,
@@ -157,7 +159,8 @@ class Coordinator::Service {
   void drain_worker(const v1::DrainWorkerRequest& request,
                     const Callback<v1::ChangeOutcome>& respond) {
     // The client checks the name against its cluster file, which may be newer than this node's.
-    const auto check_worker = [name = request.worker_name()] {
+    const auto check_worker = [name = request.worker_name(), caller = transport_.get_caller()] {
+      check_administrator(caller, "drain a worker");
       if (is_host_name(name)) return;
       throw Error(ErrorCode::kNotFound, quote_text(name) + " is not the name of a worker");
     };
@@ -165,6 +168,7 @@ class Coordinator::Service {
   }
 
   EventLoop& loop_;
+  Transport& transport_;
   const CoordinatorOptions options_;
   LedgerClient ledger_;
   Catalog catalog_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <tuple>
 
 namespace heddle {
@@ -26,6 +27,7 @@ class SlotPlacer {
         program_shares_(programs_.size()) {
     compute_weights();
     compute_justified_slot_counts();
+    compute_team_shares();
     for (const PlacementSlot& slot : slots_) count_slot(slot, 1);
   }
 
@@ -63,7 +65,11 @@ class SlotPlacer {
   }
 
   void preempt_slots() {
-    while (move_slot_between_runs()) {
+    while (team_shares_.size() > 1 && move_slot_between_teams()) {
+    }
+    for (size_t team_index = 0; team_index < team_shares_.size(); ++team_index) {
+      while (move_slot_between_runs(team_index)) {
+      }
     }
     for (size_t run_index = 0; run_index < runs_.size(); ++run_index) {
       while (move_slot_within_run(run_index)) {
@@ -108,6 +114,17 @@ class SlotPlacer {
       share.service_ms = static_cast<double>(program.service_core_ms);
       run_shares_[program.run_index].service_ms +=
           share.service_ms / runs_[program.run_index].priority;
+    }
+  }
+
+  void compute_team_shares() {
+    std::map<std::string_view, size_t> indexes;
+    for (size_t run_index = 0; run_index < runs_.size(); ++run_index) {
+      team_indexes_.push_back(
+          indexes.emplace(runs_[run_index].team_name, indexes.size()).first->second);
+      team_shares_.resize(indexes.size());
+      team_shares_[team_indexes_.back()].service_ms +=
+          run_shares_[run_index].service_ms * runs_[run_index].priority;
     }
   }
 
@@ -205,6 +222,7 @@ class SlotPlacer {
     if (!is_counted(slot)) return;
     program_shares_[*slot.program_index].slot_count += change;
     run_shares_[programs_[*slot.program_index].run_index].slot_count += change;
+    team_shares_[team_indexes_[programs_[*slot.program_index].run_index]].slot_count += change;
   }
 
   void move_slot(PlacementSlot& slot, std::optional<size_t> program_index) {
@@ -226,8 +244,9 @@ class SlotPlacer {
         },
         [&](size_t index) {
           const size_t run_index = programs_[index].run_index;
-          return std::tuple(is_saturated(run_index), run_shares_[run_index].get_need_key(),
-                            run_index, get_program_need_key(index));
+          return std::tuple(
+              is_saturated(run_index), team_shares_[team_indexes_[run_index]].get_need_key(),
+              run_shares_[run_index].get_need_key(), run_index, get_program_need_key(index));
         });
   }
 
@@ -282,21 +301,52 @@ class SlotPlacer {
     return ratio * (target.slot_count + 1) / target.weight <= (donor.slot_count - 1) / donor.weight;
   }
 
-  bool move_slot_between_runs() {
-    const auto target = find_neediest_program([&](size_t index) { return has_deficit(index); });
+  // The neediest program that an accepted run has, if that run may take busy slots.
+  std::optional<size_t> find_preempting_program(auto is_accepted_run) const {
+    const auto target = find_neediest_program([&](size_t index) {
+      return has_deficit(index) && is_accepted_run(programs_[index].run_index);
+    });
+    return target && !is_saturated(programs_[*target].run_index) ? target : std::nullopt;
+  }
+
+  std::optional<size_t> find_donor_run(auto is_accepted_run) const {
+    return find_best_index(
+        runs_.size(),
+        [&](size_t index) { return is_accepted_run(index) && run_shares_[index].slot_count > 0; },
+        [&](size_t index) {
+          return std::pair(team_shares_[team_indexes_[index]].get_donor_key(),
+                           run_shares_[index].get_donor_key());
+        });
+  }
+
+  // The shares are those of two teams or of two runs.
+  bool transfer_slot_if_unfair(size_t donor_run_index, const Share& donor_share,
+                               size_t target_index, const Share& share) {
+    const int64_t time_slice_ms = runs_[programs_[target_index].run_index].time_slice_ms / 10;
+    return (is_starved(share, donor_share, time_slice_ms) ||
+            is_imbalanced(share, donor_share, 1)) &&
+           transfer_slot(*find_donor_program(donor_run_index), target_index);
+  }
+
+  bool move_slot_between_teams() {
+    const auto target = find_preempting_program([](size_t) { return true; });
+    if (!target) return false;
+    const size_t team_index = team_indexes_[programs_[*target].run_index];
+    const auto donor =
+        find_donor_run([&](size_t index) { return team_indexes_[index] != team_index; });
+    return donor && transfer_slot_if_unfair(*donor, team_shares_[team_indexes_[*donor]], *target,
+                                            team_shares_[team_index]);
+  }
+
+  bool move_slot_between_runs(size_t team_index) {
+    const auto is_in_team = [&](size_t index) { return team_indexes_[index] == team_index; };
+    const auto target = find_preempting_program(is_in_team);
     if (!target) return false;
     const size_t run_index = programs_[*target].run_index;
-    if (is_saturated(run_index)) return false;
-    const auto donor_run = find_best_index(
-        runs_.size(),
-        [&](size_t index) { return index != run_index && run_shares_[index].slot_count > 0; },
-        [&](size_t index) { return run_shares_[index].get_donor_key(); });
-    if (!donor_run) return false;
-    const Share& share = run_shares_[run_index];
-    const Share& donor_share = run_shares_[*donor_run];
-    return (is_starved(share, donor_share, runs_[run_index].time_slice_ms / 10) ||
-            is_imbalanced(share, donor_share, 1)) &&
-           transfer_slot(*find_donor_program(*donor_run), *target);
+    const auto donor =
+        find_donor_run([&](size_t index) { return index != run_index && is_in_team(index); });
+    return donor &&
+           transfer_slot_if_unfair(*donor, run_shares_[*donor], *target, run_shares_[run_index]);
   }
 
   bool move_slot_within_run(size_t run_index) {
@@ -329,6 +379,8 @@ class SlotPlacer {
   const std::vector<PlacementRun>& runs_;
   const std::vector<PlacementProgram>& programs_;
   std::vector<PlacementSlot>& slots_;
+  std::vector<size_t> team_indexes_;  // By run.
+  std::vector<Share> team_shares_;
   std::vector<Share> run_shares_;
   std::vector<Share> program_shares_;
   std::vector<double> justified_slot_counts_;  // By run.

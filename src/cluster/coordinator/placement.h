@@ -1,10 +1,10 @@
 // Decides which program each slot works on. It is a pure function.
 //
-// Runs share the slots in proportion to their priorities, but a run takes only as many busy slots
-// as its size justifies. Within a run, lower ranks come first.
-// Within a rank, every program gets one slot, the cheapest first, and the rest follow the remaining
-// work, so that programs finish together and few executors start. A busy slot moves only to a lower
-// rank or to correct a large imbalance, because that discards a warm executor.
+// Teams share the slots equally, and a team's runs in proportion to their priorities, but a run
+// takes only as many busy slots as its size justifies. Within a run, lower ranks come first. Within
+// a rank, every program gets one slot, the cheapest first, and the rest follow the remaining work,
+// so that programs finish together and few executors start. A busy slot moves only to a lower rank
+// or to correct a large imbalance, because that discards a warm executor.
 #pragma once
 
 #include <cstdint>
@@ -25,6 +25,7 @@ struct PlacementRun {
   // logarithmic.
   int64_t time_slice_ms = kTuning.placement.max_time_slice_ms;
   int64_t other_service_core_ms = 0;  // Of its programs that are not in the problem.
+  std::string_view team_name;
 };
 
 struct PlacementProgram {

@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "base/log.h"
 #include "base/text.h"
+#include "cluster/coordinator/permissions.h"
 #include "cluster/coordinator/progress.h"
 #include "search/schedule/binary_codec.h"
 
@@ -75,6 +76,12 @@ void raise_limits(const v1::ChangeRunRequest& request, RunInfo& run) {
   for (LimitGroup& group : run.program_list->groups) raise(group.first_name, group.limits);
 }
 
+v1::ChangeOutcome make_unstored_outcome(const v1::ChangeId& change_id, const Result<>& result) {
+  v1::CatalogEntry entry;
+  add_change_outcome(entry, change_id, result);
+  return entry.outcomes(0);
+}
+
 void exclude_worker(const std::string& name, RunInfo& run) {
   // An empty name would match the chunks that were copied from a baseline.
   if (!is_host_name(name)) {
@@ -113,11 +120,11 @@ void check_control_version(uint32_t version) {
 }
 
 RunService::RunService(EventLoop& loop, Transport& transport, RunServiceContext context)
-    : context_(context), scope_(loop) {
+    : transport_(transport), context_(context), scope_(loop) {
   serve_control_method(transport, kSubmitRunMethod, std::bind_front(&RunService::submit_run, this));
-  serve_control_method(transport, kCancelRunMethod, std::bind_front(&RunService::cancel_run, this));
-  serve_control_method(transport, kResumeRunMethod, std::bind_front(&RunService::resume_run, this));
-  serve_control_method(transport, kRemoveRunMethod, std::bind_front(&RunService::remove_run, this));
+  serve_change(kCancelRunMethod, &RunService::cancel_run);
+  serve_change(kResumeRunMethod, &RunService::resume_run);
+  serve_change(kRemoveRunMethod, &RunService::remove_run);
   serve_control_method(transport, kListRunsMethod, std::bind_front(&RunService::list_runs, this));
   serve_control_method(transport, kGetRunMethod, std::bind_front(&RunService::get_run, this));
 }
@@ -144,8 +151,13 @@ void RunService::submit_run(const v1::SubmitRunRequest& request,
               submitted.semantics_version};
   run.program_list = std::move(submitted.program_list);
   run.storage_groups = std::move(submitted.storage_groups);
+  const Caller caller = transport_.get_caller();
+  run.owner_name = caller.user_name;
+  run.team_name = caller.team_name;
   run.submit_unix_time_ms = run.start_unix_time_ms = scope_.get_loop().get_unix_time_ms();
-  log_info("run submitted", {{"run", run.run_id}, {"program_count", count_programs(run)}});
+  log_info(
+      "run submitted",
+      {{"run", run.run_id}, {"owner", run.owner_name}, {"program_count", count_programs(run)}});
   const auto check_submission = [this, run] {
     check_semantics_version(run);
     validate_run(run);
@@ -154,26 +166,40 @@ void RunService::submit_run(const v1::SubmitRunRequest& request,
   context_.catalog.create_run(request.change_id(), run, check_submission, respond);
 }
 
+// The team of a run never changes, so an old copy of it suffices, and all attempts get the same
+// refusal without a write.
+void RunService::serve_change(const Method<v1::ChangeRunRequest, v1::ChangeOutcome>& method,
+                              ChangeHandler handler) {
+  const auto authorize = [this, handler](const v1::ChangeRunRequest& request,
+                                         const Callback<v1::ChangeOutcome>& respond) {
+    const auto on_run = [=, this, caller = transport_.get_caller()](Result<RunInfo> run) {
+      if (!run.is_ok() && run.get_error().get_code() != ErrorCode::kNotFound)
+        return respond(run.get_error());
+      // An absent run might be created before the handler's change. A deleted one is gone for good.
+      if (run.is_ok() || !context_.catalog.is_revoked(request.run_id())) {
+        const Result<> access = capture_result([&] { check_run_access(caller, run.get_value()); });
+        if (!access.is_ok()) return respond(make_unstored_outcome(request.change_id(), access));
+      }
+      (this->*handler)(request, respond);
+    };
+    const RunInfo* run = context_.catalog.find_run(request.run_id());
+    run != nullptr ? on_run(*run) : context_.catalog.read_run(request.run_id(), on_run);
+  };
+  serve_control_method(transport_, method, authorize);
+}
+
 // The leader cancels such a run itself, and none is resumed, so every attempt has the same outcome.
 // Storing that could make the record unreadable for the release that executes the run.
 void RunService::change_executable_run(const v1::ChangeRunRequest& request,
                                        const Catalog::RunMutator& mutate,
                                        void (*check_other_run)(const RunInfo&),
                                        const Callback<v1::ChangeOutcome>& respond) {
-  const auto on_run = [=, this](Result<RunInfo> run) {
-    if (!run.is_ok() && run.get_error().get_code() != ErrorCode::kNotFound)
-      return respond(run.get_error());
-    if (!run.is_ok() || run.get_value().semantics_version == kSemanticsVersion) {
-      return context_.catalog.change_run(request, mutate, respond);
-    }
-    v1::CatalogEntry entry;
-    add_change_outcome(entry, request.change_id(),
-                       capture_result([&] { check_other_run(run.get_value()); }));
-    respond(entry.outcomes(0));
-  };
-  // The rules of a run never change, so an old copy of it suffices.
   const RunInfo* run = context_.catalog.find_run(request.run_id());
-  run != nullptr ? on_run(*run) : context_.catalog.read_run(request.run_id(), on_run);
+  if (run == nullptr || run->semantics_version == kSemanticsVersion) {
+    return context_.catalog.change_run(request, mutate, respond);
+  }
+  respond(
+      make_unstored_outcome(request.change_id(), capture_result([&] { check_other_run(*run); })));
 }
 
 void RunService::cancel_run(const v1::ChangeRunRequest& request,

@@ -52,6 +52,11 @@ class RunService {
   void list_runs(const v1::ListRunsRequest& request, const Callback<v1::ListRunsResponse>& respond);
   void get_run(const v1::GetRunRequest& request, const Callback<v1::GetRunResponse>& respond);
 
+  using ChangeHandler = void (RunService::*)(const v1::ChangeRunRequest&,
+                                             const Callback<v1::ChangeOutcome>&);
+  // Serves `method` to the callers that may change the request's run.
+  void serve_change(const Method<v1::ChangeRunRequest, v1::ChangeOutcome>& method,
+                    ChangeHandler handler);
   // As Catalog::change_run. For a run of other scheduling rules, it writes nothing, and the outcome
   // is that of `check_other_run`.
   void change_executable_run(const v1::ChangeRunRequest& request, const Catalog::RunMutator& mutate,
@@ -66,6 +71,7 @@ class RunService {
   void answer_running_query(uint64_t query_id);
   void finish_query(uint64_t query_id, Result<v1::GetRunResponse> response);
 
+  Transport& transport_;
   RunServiceContext context_;
   std::map<uint64_t, RunQuery> queries_;
   uint64_t last_query_id_ = 0;

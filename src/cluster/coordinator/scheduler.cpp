@@ -61,8 +61,12 @@ void Scheduler::request_round() {
 }
 
 double Scheduler::get_fair_slot_count(const ActiveRun& run) const {
-  double total_priority = 0;
-  for (const auto& [run_id, other] : runs_) total_priority += other->get_info().options.priority;
+  std::map<std::string_view, double> priorities_by_team;
+  for (const auto& [run_id, other] : runs_) {
+    priorities_by_team[other->get_info().team_name] += other->get_info().options.priority;
+  }
+  const double total_priority =
+      priorities_by_team[run.get_info().team_name] * static_cast<double>(priorities_by_team.size());
   const RunOptions& options = run.get_info().options;
   const double share = get_slot_count() * (options.priority / total_priority);
   return std::max<double>(run.busy_slot_count, options.max_slots > 0

@@ -6,7 +6,9 @@ namespace heddle {
 namespace {
 
 PlacementRun describe_run(const RunInfo& run, uint32_t slot_count) {
-  PlacementRun description{run.options.priority, run.options.max_slots};
+  PlacementRun description{.priority = run.options.priority,
+                           .max_slots = run.options.max_slots,
+                           .team_name = run.team_name};
   if (run.options.deadline_ms) {  // Every program is to get a turn in the first half of the time.
     description.time_slice_ms = std::clamp(
         *run.options.deadline_ms * slot_count / static_cast<int64_t>(count_programs(run)) / 2,

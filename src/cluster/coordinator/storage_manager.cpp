@@ -5,6 +5,7 @@
 #include "base/address.h"
 #include "base/hash.h"
 #include "base/log.h"
+#include "cluster/coordinator/permissions.h"
 #include "cluster/coordinator/run_service.h"
 
 namespace heddle {
@@ -88,7 +89,9 @@ StorageManager::StorageManager(Transport& transport, StorageManagerContext conte
   serve_control_method(transport, kJoinStorageGroupMethod,
                        std::bind_front(&StorageManager::join_group, this));
   serve_control_method(transport, kDrainStorageGroupMethod,
-                       std::bind_front(&StorageManager::drain_group, this));
+                       [this, &transport](const auto& request, const auto& respond) {
+                         drain_group(transport.get_caller(), request, respond);
+                       });
   scope_.post_task(kGroupManagementIntervalMs, [this] { manage_groups_periodically(); });
 }
 
@@ -134,10 +137,13 @@ void StorageManager::join_group(const v1::JoinStorageGroupRequest& request,
                      [respond](std::monostate) { respond(v1::ControlAcknowledgement()); }));
 }
 
-void StorageManager::drain_group(const v1::DrainStorageGroupRequest& request,
+void StorageManager::drain_group(const Caller& caller, const v1::DrainStorageGroupRequest& request,
                                  const Callback<v1::ChangeOutcome>& respond) {
-  context_.catalog.change_storage_map(
-      request.change_id(), std::bind_front(close_group, request.group_number()), respond);
+  const auto close = [caller, number = request.group_number()](StorageMap& map) {
+    check_administrator(caller, "drain a storage group");
+    return close_group(number, map);
+  };
+  context_.catalog.change_storage_map(request.change_id(), close, respond);
 }
 
 void StorageManager::manage_groups_periodically() {

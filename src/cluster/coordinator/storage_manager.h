@@ -30,7 +30,7 @@ class StorageManager {
   void get_map(const v1::ClusterQuery& request, const Callback<v1::GetStorageMapResponse>& respond);
   void join_group(const v1::JoinStorageGroupRequest& request,
                   const Callback<v1::ControlAcknowledgement>& respond);
-  void drain_group(const v1::DrainStorageGroupRequest& request,
+  void drain_group(const Caller& caller, const v1::DrainStorageGroupRequest& request,
                    const Callback<v1::ChangeOutcome>& respond);
 
   void manage_groups_periodically();

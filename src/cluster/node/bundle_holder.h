@@ -6,11 +6,13 @@
 
 namespace heddle {
 
-enum class HolderKind { kPool };
+enum class HolderKind { kPool, kUser };
 
 struct BundleHolder {
   HolderKind kind = HolderKind::kPool;
   std::string name;
+  std::string team_name;  // Of a user.
+  bool is_administrator = false;
 
   // Returns KIND.NAME, which is no node's name.
   std::string get_certificate_name() const;
@@ -18,13 +20,14 @@ struct BundleHolder {
   std::filesystem::path get_bundle_path() const;
 };
 
-// Throws kInvalidInput if the holder's name is invalid.
+// Throws kInvalidInput if the holder's name or its team's is invalid.
 void check_holder_name(const BundleHolder& holder);
 
 std::vector<BundleHolder> list_holders(const ClusterConfig& config);
 
-// Records `holder`. issue_missing_certificates then creates its certificate.
-void add_holder(const ClusterConfig& config, const BundleHolder& holder);
+// Records `holder`. issue_missing_certificates then creates its certificate. Returns whether it has
+// revoked an earlier one, with another team or other rights.
+bool add_holder(const ClusterConfig& config, const BundleHolder& holder);
 
 // Revokes the holder's certificate, and deletes its bundle. Throws kInvalidInput if there is
 // no such holder.

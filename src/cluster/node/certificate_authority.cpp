@@ -75,7 +75,7 @@ bool has_server_names(const std::string& path, const std::vector<std::string>& s
                                                     X509_EXTENSION_get_data(expected.get())) == 0;
 }
 
-OpenSslPointer<X509> make_certificate(const std::string& common_name, EVP_PKEY* key) {
+OpenSslPointer<X509> make_certificate(const SubjectAttributes& subject, EVP_PKEY* key) {
   auto owner = take_ownership(X509_new(), X509_free);
   X509* certificate = owner.get();
   std::random_device random;
@@ -85,9 +85,11 @@ OpenSslPointer<X509> make_certificate(const std::string& common_name, EVP_PKEY* 
                 X509_time_adj_ex(X509_getm_notBefore(certificate), -kClockSkewDays, 0, nullptr) &&
                 X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr) &&
                 X509_set_pubkey(certificate, key));
-  check_openssl(X509_NAME_add_entry_by_txt(
-      X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
-      reinterpret_cast<const unsigned char*>(common_name.c_str()), -1, -1, 0));
+  for (const auto& [name, value] : subject) {
+    check_openssl(X509_NAME_add_entry_by_txt(
+        X509_get_subject_name(certificate), name.c_str(), MBSTRING_ASC,
+        reinterpret_cast<const unsigned char*>(value.c_str()), -1, -1, 0));
+  }
   return owner;
 }
 
@@ -130,7 +132,8 @@ std::string encode_revocation_list(const RevocationList& revoked_certificates,
                                    const std::string& authority_key_path) {
   const auto list = take_ownership(X509_CRL_new(), X509_CRL_free);
   const auto now = take_ownership(X509_gmtime_adj(nullptr, 0), ASN1_TIME_free);
-  for (const std::string& octets : revoked_certificates.get_serial_numbers()) {
+  const auto serial_numbers = revoked_certificates.get_serial_numbers();
+  for (const std::string& octets : *serial_numbers) {
     const auto number =
         take_ownership(BN_bin2bn(reinterpret_cast<const unsigned char*>(octets.data()),
                                  static_cast<int>(octets.size()), nullptr),
@@ -166,19 +169,22 @@ std::string CertificateAuthority::get_key_path(const std::string& name) const {
 }
 
 void CertificateAuthority::issue_certificate(const std::string& name, std::string_view role_name,
-                                             const std::vector<std::string>& server_names) const {
-  create_certificate(kAuthorityName, "Heddle authority", {});
-  create_certificate(name, std::string(role_name), server_names);
+                                             const std::vector<std::string>& server_names,
+                                             const SubjectAttributes& attributes) const {
+  create_certificate(kAuthorityName, {{"CN", "Heddle authority"}}, {});
+  SubjectAttributes subject = attributes;
+  subject.emplace_back("CN", role_name);
+  create_certificate(name, subject, server_names);
 }
 
 void CertificateAuthority::create_certificate(const std::string& name,
-                                              const std::string& common_name,
+                                              const SubjectAttributes& subject,
                                               const std::vector<std::string>& server_names) const {
   const std::string path = get_certificate_path(name);
   if (std::filesystem::exists(path) && has_server_names(path, server_names)) return;
   std::filesystem::create_directories(directory_);
   const auto key = take_ownership(EVP_EC_gen("P-256"), EVP_PKEY_free);
-  const auto certificate = make_certificate(common_name, key.get());
+  const auto certificate = make_certificate(subject, key.get());
   if (name == kAuthorityName) {
     sign_certificate(certificate.get(), server_names, certificate.get(), key.get());
   } else {
@@ -199,7 +205,9 @@ std::string CertificateAuthority::read_revoked_certificates() const {
 }
 
 RevocationList CertificateAuthority::load_revocation_list() const try {
-  return RevocationList(read_revoked_certificates());
+  RevocationList list(read_revoked_certificates());
+  list.follow_file(get_revoked_path());
+  return list;
 } catch (const Error& error) {
   throw Error(ErrorCode::kInvalidInput,
               fmt::format("cannot load the revoked certificates in {}: {}; restore the file from "
@@ -240,13 +248,17 @@ void CertificateAuthority::revoke_certificates(
   for (const std::string& path : current_paths) std::filesystem::remove(path);
 }
 
-// ca.key stays until it is replaced, so that an interrupted rotation can be repeated.
-void CertificateAuthority::discard_certificates() const {
+void CertificateAuthority::check_key_exists() const {
   if (!std::filesystem::exists(get_key_path(kAuthorityName))) {
     throw Error(ErrorCode::kInvalidInput,
                 get_key_path(kAuthorityName) +
                     " does not exist; name the directory of `heddle cluster init`, not a bundle");
   }
+}
+
+// ca.key stays until it is replaced, so that an interrupted rotation can be repeated.
+void CertificateAuthority::discard_certificates() const {
+  check_key_exists();
   for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
     const std::string name = entry.path().stem();
     if (entry.path().extension() != ".crt" || name == kAuthorityName) continue;

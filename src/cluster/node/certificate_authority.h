@@ -8,6 +8,9 @@
 
 namespace heddle {
 
+// Further attributes of a certificate's subject: their short names and values.
+using SubjectAttributes = std::vector<std::pair<std::string, std::string>>;
+
 // A directory with an authority's ca.crt and ca.key, and NAME.crt and NAME.key of each holder.
 // Only issuing needs ca.key.
 class CertificateAuthority {
@@ -19,11 +22,15 @@ class CertificateAuthority {
   // DNS names and IP addresses that the holder may serve under; a certificate with other names is
   // replaced.
   void issue_certificate(const std::string& name, std::string_view role_name,
-                         const std::vector<std::string>& server_names) const;
+                         const std::vector<std::string>& server_names,
+                         const SubjectAttributes& attributes = {}) const;
 
   // Removes the certificates of the authority and of all holders, and the holders' keys, so that
   // issue_certificate creates a new authority. Throws kInvalidInput if ca.key is absent.
   void discard_certificates() const;
+
+  // Throws kInvalidInput if ca.key is absent, as in a bundle.
+  void check_key_exists() const;
 
   // Revokes those of `paths`, each a copy of some NAME.crt, that this authority has issued. If one
   // is the current certificate of NAME, issue_certificate then creates a new key.
@@ -32,7 +39,7 @@ class CertificateAuthority {
   // Whether `path`, a copy of some NAME.crt, is the current certificate of NAME.
   bool is_current_certificate(const std::filesystem::path& path) const;
 
-  // Throws kInvalidInput if the list is damaged.
+  // The list follows its file. Throws kInvalidInput if that is damaged.
   RevocationList load_revocation_list() const;
   TlsIdentity load_identity(const std::string& name) const;
 
@@ -53,7 +60,7 @@ class CertificateAuthority {
   std::string read_revoked_certificates() const;
   // Omits the revoked certificates.
   TlsIdentity read_key_files(const std::string& name) const;
-  void create_certificate(const std::string& name, const std::string& common_name,
+  void create_certificate(const std::string& name, const SubjectAttributes& subject,
                           const std::vector<std::string>& server_names) const;
 
   std::filesystem::path directory_;

@@ -14,7 +14,7 @@ namespace heddle {
 Connection::Connection(const ClusterConfig& config)
     : config_(config),
       transport_(loop_, config.get_addresses({NodeRole::kStorage, NodeRole::kCoordinator}),
-                 get_cluster_authority(config).load_identity(kClientCertificateName)),
+                 load_client_identity(config)),
       client_(loop_, transport_,
               {.coordinator_names = config.list_node_names(NodeRole::kCoordinator),
                .storage_node_names = config.list_first_group_names()}) {}

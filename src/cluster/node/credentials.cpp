@@ -147,6 +147,18 @@ void export_host_bundle(const ClusterConfig& config, const std::vector<const Nod
   }
 }
 
+void issue_holder_certificate(const ClusterConfig& config, const BundleHolder& holder) {
+  const CertificateAuthority authority = get_cluster_authority(config);
+  const std::string name = holder.get_certificate_name();
+  if (holder.kind == HolderKind::kPool) {
+    return authority.issue_certificate(name, get_role_name(kWorkerRole), {kMetricsServerName});
+  }
+  SubjectAttributes attributes{{kUserNameAttribute, holder.name},
+                               {kTeamAttribute, holder.team_name}};
+  if (holder.is_administrator) attributes.emplace_back(kTitleAttribute, kAdministratorTitle);
+  authority.issue_certificate(name, get_role_name(kClientRole), {}, attributes);
+}
+
 }  // namespace
 
 CertificateAuthority get_cluster_authority(const ClusterConfig& config) {
@@ -162,15 +174,27 @@ std::string get_certificate_name(const NodeConfig& node) {
   return BundleHolder{HolderKind::kPool, node.pool_name}.get_certificate_name();
 }
 
+TlsIdentity load_client_identity(const ClusterConfig& config) {
+  const CertificateAuthority authority = get_cluster_authority(config);
+  if (!std::filesystem::exists(authority.get_key_path(kClientCertificateName))) {
+    const std::string user_prefix = BundleHolder{HolderKind::kUser}.get_certificate_name();
+    std::error_code error;  // load_identity reports an absent directory.
+    for (const auto& entry :
+         std::filesystem::directory_iterator(config.certificate_directory, error)) {
+      const std::string name = entry.path().stem();
+      if (name.starts_with(user_prefix) && entry.path().extension() == ".key")
+        return authority.load_identity(name);
+    }
+  }
+  return authority.load_identity(kClientCertificateName);
+}
+
 void issue_missing_certificates(const ClusterConfig& config) {
   const CertificateAuthority cluster_authority = get_cluster_authority(config);
   const CertificateAuthority etcd_authority = get_etcd_authority(config);
   cluster_authority.issue_certificate(kClientCertificateName, get_role_name(kClientRole), {});
   create_cluster_id(config);
-  for (const BundleHolder& holder : list_holders(config)) {
-    cluster_authority.issue_certificate(holder.get_certificate_name(), get_role_name(kWorkerRole),
-                                        {kMetricsServerName});
-  }
+  for (const BundleHolder& holder : list_holders(config)) issue_holder_certificate(config, holder);
   for (const NodeConfig& node : config.nodes) {
     const std::string_view role_name = get_node_role_name(node.role);
     if (node.role == NodeRole::kEtcd) {

@@ -15,6 +15,8 @@ CertificateAuthority get_cluster_authority(const ClusterConfig& config);
 CertificateAuthority get_etcd_authority(const ClusterConfig& config);
 
 std::string get_certificate_name(const NodeConfig& node);
+// That of `client`, or else that of the user whose bundle this is.
+TlsIdentity load_client_identity(const ClusterConfig& config);
 
 // Issues the certificates of the client and of every holder and node, except those that exist.
 void issue_missing_certificates(const ClusterConfig& config);

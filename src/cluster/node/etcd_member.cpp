@@ -55,7 +55,7 @@ std::vector<std::string> make_etcd_command(const ClusterConfig& config, const No
     command.push_back(prefix + "cert-file=" + authority.get_certificate_path(node.name));
     command.push_back(prefix + "key-file=" + authority.get_key_path(node.name));
   }
-  if (!authority.load_revocation_list().get_serial_numbers().empty()) {
+  if (!authority.load_revocation_list().get_serial_numbers()->empty()) {
     open_file(authority.get_revocation_list_path(), O_RDONLY);  // etcd would refuse every peer.
     command.push_back("--client-crl-file=" + authority.get_revocation_list_path());
     command.push_back("--peer-crl-file=" + authority.get_revocation_list_path());

@@ -130,6 +130,9 @@ struct RunInfo {
   // The storage groups besides the first that may have its chunks, ascending. A group is added
   // before any chunk goes to it, and is never removed.
   std::vector<uint32_t> storage_groups;
+  // Of the submitter's certificate. Empty on one machine, and for a run of release e407710.
+  std::string owner_name;
+  std::string team_name;
 
   bool is_sealed() const { return phase >= RunPhase::kSealed; }
   RunStatus get_status() const {

@@ -27,7 +27,8 @@ HEDDLE_MAP_STRUCT(LimitGroup, submitted_limits, limits, program_count, first_nam
 HEDDLE_MAP_STRUCT(ProgramListReference, artifact_id, groups);
 HEDDLE_MAP_STRUCT(RunInfo, run_id, options, programs, semantics_version, phase, stop_reason,
                   generation, submit_unix_time_ms, start_unix_time_ms, seal, throughput,
-                  program_list, faulty_workers, excluded_workers, storage_groups);
+                  program_list, faulty_workers, excluded_workers, storage_groups, owner_name,
+                  team_name);
 
 // The positional layout of format version 1. It never changes.
 void visit_fields(SampleSpec& sample, auto& visit) {

@@ -52,6 +52,9 @@ struct Arguments {
   uint16_t base_port = 7400;
   std::string node_name;
   std::string node_directory;
+  std::string user_name;
+  std::string team_name;
+  bool is_administrator = false;
   std::string pool_name;
   std::string metrics_listen_address;
   std::vector<std::string> added_pool_names;

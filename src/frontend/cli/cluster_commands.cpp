@@ -34,8 +34,20 @@ bool is_cluster_available(const ClusterStatus& status) {
 
 void print_revocation(const std::string& holder) {
   print_message(fmt::format(
-      "revoked the key of {}; each node refuses it once it has restarted with its new bundle",
-      holder));
+      "revoked the key of {}; each node refuses it once it has its new bundle", holder));
+}
+
+void write_bundles(const ClusterConfig& config) {
+  issue_missing_certificates(config);
+  for (const std::string& holder : export_bundles(config, config.path.parent_path())) {
+    print_revocation(holder);
+  }
+}
+
+ClusterConfig load_administrator_config(const Arguments& arguments) {
+  ClusterConfig config = load_cluster_config(get_cluster_file(arguments));
+  get_cluster_authority(config).check_key_exists();
+  return config;
 }
 
 ClusterStatus query_cluster_status(Connection& connection) {
@@ -129,14 +141,11 @@ ExitCode execute_cluster_init(const Arguments& arguments) {
   for (const std::string& name : arguments.added_pool_names) {
     add_holder(config, {HolderKind::kPool, name});
   }
-  issue_missing_certificates(config);
-  for (const std::string& holder : export_bundles(config, path.parent_path())) {
-    print_revocation(holder);
-  }
+  write_bundles(config);
   TextTable rows = {{"NODE", "HOST", "ADDRESS"}};
   for (const NodeConfig& node : config.nodes) rows.push_back({node.name, node.host, node.address});
   print_output(format_text_table(rows));
-  print_message(fmt::format("copy {0}/hosts/HOST to each host and {0}/client to each user",
+  print_message(fmt::format("copy {0}/hosts/HOST to each host and {0}/client to each administrator",
                             path.parent_path().string()));
   for (const std::string& name : arguments.added_pool_names) {
     const auto bundle =
@@ -156,6 +165,27 @@ ExitCode execute_cluster_rotate(const Arguments& arguments) {
   print_message(
       "all certificates are replaced; distribute the new bundles and restart every node, which "
       "accepts the old certificates until then");
+  return ExitCode::kSuccess;
+}
+
+ExitCode execute_cluster_add_user(const Arguments& arguments) {
+  const ClusterConfig config = load_administrator_config(arguments);
+  const BundleHolder user{HolderKind::kUser, arguments.user_name,
+                          arguments.team_name.empty() ? arguments.user_name : arguments.team_name,
+                          arguments.is_administrator};
+  if (add_holder(config, user)) print_revocation("the former bundle of user " + user.name);
+  write_bundles(config);
+  print_message(fmt::format("give {} to {}, of team {}",
+                            (config.path.parent_path() / user.get_bundle_path()).string(),
+                            user.name, user.team_name));
+  return ExitCode::kSuccess;
+}
+
+ExitCode execute_cluster_remove_user(const Arguments& arguments) {
+  const ClusterConfig config = load_administrator_config(arguments);
+  remove_holder(config, {HolderKind::kUser, arguments.user_name});
+  write_bundles(config);
+  print_revocation("user " + arguments.user_name);
   return ExitCode::kSuccess;
 }
 

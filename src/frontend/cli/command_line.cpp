@@ -467,11 +467,25 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     CLI::App& status =
         add_command(cluster, "status", execute_cluster_status, "Show the health of every node",
                     {"local", "--cluster cluster.toml --format json"});
-    for (CLI::App* app : {&init, &rotate, &up, &down, &status}) {
+    CLI::App& add_user =
+        add_command(cluster, "add-user", execute_cluster_add_user,
+                    "Write the bundle users/NAME, or change a user's team or rights",
+                    {"production alice --team storage"});
+    CLI::App& remove_user = add_command(cluster, "remove-user", execute_cluster_remove_user,
+                                        "Revoke a user's bundle", {"production alice"});
+    for (CLI::App* app : {&init, &rotate, &add_user, &remove_user, &up, &down, &status}) {
       add_string_option(*app, "DIR", "", "The directory of cluster.toml",
                         arguments_.cluster_directory)
           ->required(app != &status);
     }
+    for (CLI::App* app : {&add_user, &remove_user}) {
+      add_string_option(*app, "NAME", "", "The user's name", arguments_.user_name)->required();
+    }
+    add_string_option(add_user, "--team", "TEAM",
+                      "The team that may change the user's runs; by default NAME",
+                      arguments_.team_name);
+    add_user.add_flag("--admin", arguments_.is_administrator,
+                      "May change every run, and drain nodes");
     add_cluster_option(status)->excludes("DIR");
     add_format_option(status);
 

@@ -34,6 +34,8 @@ ExitCode execute_estimate(const Arguments& arguments);
 // cluster_commands.cpp
 ExitCode execute_cluster_init(const Arguments& arguments);
 ExitCode execute_cluster_rotate(const Arguments& arguments);
+ExitCode execute_cluster_add_user(const Arguments& arguments);
+ExitCode execute_cluster_remove_user(const Arguments& arguments);
 ExitCode execute_cluster_up(const Arguments& arguments);
 ExitCode execute_cluster_down(const Arguments& arguments);
 ExitCode execute_cluster_status(const Arguments& arguments);

@@ -9,6 +9,8 @@ namespace {
 Json build_listed_run_json(const RunInfo& run) {
   return {{"run_id", run.run_id},
           {"label", run.options.label},
+          {"owner", run.owner_name.empty() ? Json() : Json(run.owner_name)},
+          {"team", run.team_name.empty() ? Json() : Json(run.team_name)},
           {"status", get_status_name(run.get_status())},
           {"limits", describe_run_limits(run)},
           {"is_sample", run.options.sample.has_value()},

@@ -2,6 +2,8 @@
 
 #include <fmt/chrono.h>
 
+#include <algorithm>
+
 #include "base/text.h"
 #include "frontend/report/cluster_json.h"
 #include "frontend/report/description.h"
@@ -18,6 +20,14 @@ std::string format_run_list_text(const std::vector<RunInfo>& runs) {
                     run.is_sealed() ? format_count(run.seal.schedule_count) : "-",
                     run.is_sealed() ? format_count(run.seal.bug_count) : "-",
                     run.options.sample ? "random samples" : describe_run_limits(run)});
+  }
+  if (!std::ranges::all_of(runs, &std::string::empty, &RunInfo::owner_name)) {
+    rows[0].insert(rows[0].end(), {"OWNER", "TEAM"});
+    for (size_t index = 0; const RunInfo& run : runs) {
+      for (const std::string& name : {run.owner_name, run.team_name})
+        rows[index + 1].push_back(name.empty() ? "-" : name);
+      ++index;
+    }
   }
   return format_text_table(rows);
 }

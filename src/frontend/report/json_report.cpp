@@ -143,6 +143,8 @@ Json build_program_json(const RunReport& report, size_t index) {
 Json build_run_statistics(const RunReport& report) {
   const RunInfo& run = report.run;
   Json json = {{"label", run.options.label},
+               {"owner", run.owner_name.empty() ? Json() : Json(run.owner_name)},
+               {"team", run.team_name.empty() ? Json() : Json(run.team_name)},
                {"generation", run.generation},
                {"excluded_workers", run.excluded_workers},
                {"submit_unix_time_ms", run.submit_unix_time_ms},

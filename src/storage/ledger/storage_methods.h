@@ -30,7 +30,7 @@ inline constexpr ListMethod<v1::ListEntriesResponse> kListObjects{"/heddle.v1.St
 inline constexpr Method<v1::ExchangeEpochRequest, v1::ExchangeEpochResponse> kExchangeEpoch{
     "/heddle.v1.Storage/ExchangeEpoch", kStorageRole};
 inline constexpr Method<v1::DeleteStoredRunRequest, v1::PutObjectResponse> kDeleteRun{
-    "/heddle.v1.Storage/DeleteRun", kReaderRoles};
+    "/heddle.v1.Storage/DeleteRun", kCoordinatorRole};
 inline constexpr Method<v1::StorageStatusRequest, v1::StorageStatusResponse> kGetStatus{
     "/heddle.v1.Storage/GetStatus", kReaderRoles};
 inline constexpr Method<v1::PutCatalogRequest, v1::PutObjectResponse> kPutCatalog{

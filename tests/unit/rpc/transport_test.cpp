@@ -254,7 +254,7 @@ TEST_F(TransportTest, SendsNoRequestToARevokedServer) {
 TEST_F(TransportTest, ADamagedRevocationListIsAnError) {
   const std::string first = issue_identity("worker-0", "worker").certificate;
   const std::string second = issue_identity("worker-1", "worker").certificate;
-  EXPECT_EQ(RevocationList(first + "\n# Comment\n" + second + " \n").get_serial_numbers().size(),
+  EXPECT_EQ(RevocationList(first + "\n# Comment\n" + second + " \n").get_serial_numbers()->size(),
             2);
   for (const std::string& text :
        {first + second.substr(0, 200), first.substr(1) + second,
