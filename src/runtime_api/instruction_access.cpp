@@ -140,6 +140,13 @@ InstructionAccess describe_instruction(std::string_view code) {
                                          operand_buffer))) {
     return {};
   }
+  // fstcw and its relatives are one line of assembly, with one hook, but start with an fwait.
+  if (instruction.mnemonic == ZYDIS_MNEMONIC_FWAIT) {
+    InstructionAccess next = describe_instruction(code.substr(instruction.length));
+    next.length += instruction.length;
+    if (next.form == AccessForm::kWrite && std::string_view(next.mnemonic).starts_with("fns"))
+      return next;
+  }
   InstructionAccess access{.mnemonic = ZydisMnemonicGetString(instruction.mnemonic),
                            .length = instruction.length};
   const std::span<const ZydisDecodedOperand> operands(operand_buffer, instruction.operand_count);

@@ -97,10 +97,12 @@ struct Configuration {
   // The root approaches a limit on steps, so a schedule may pass those up to kLongStepLimit.
   bool is_long_test = false;
   std::vector<CodeRanges> fault_free_code;  // What fault: rules match.
+  // False if the schedules must also run in the translator, which has no AtomicBatch.
+  bool may_batch_atomics = false;
 
   void visit_fields(auto& visit) {
     visit(mode, settings, inputs, memory_budget_bytes, has_race_rules, accepted_code, is_long_test,
-          fault_free_code);
+          fault_free_code, may_batch_atomics);
   }
 };
 
@@ -338,6 +340,7 @@ struct ScheduleSummary {
   bool has_failed_check = false;  // An assertion, an abort, an exit code or a framework's check.
   bool is_reused = false;
   bool has_read_cpu_count = false;
+  bool has_batched_atomics = false;
   // The limit that has caused the first finding, unless the schedule's state was repeating.
   Limit exceeded_limit = kNoLimit;
   uint8_t approached_limits = 0;  // A mask of Limit values.

@@ -8,10 +8,10 @@ from support.compiler import compile_program, compile_text
 from support.executors import explore_with_both_executors
 
 # By the kind of work: the setting, its value, the units of work that it allows, and those that it
-# allows if the root is near it.
+# allows if the root is near it. Most of the latter run in batches.
 LIMITS = {
-    "concurrent": ("max_steps", 100, 100, 6400),
-    "sequential": ("max_steps", 100, 1600, 6400),
+    "concurrent": ("max_steps", 100, 100, 175_000),
+    "sequential": ("max_steps", 100, 1600, 150_000),
     "accesses": ("max_step_accesses", 1_000_000, 1_000_000, 1_000_000),
 }
 
@@ -55,7 +55,7 @@ def test_long_schedule_is_blocked_if_root_is_near_the_limit(client, tmp_path, ki
 @pytest.mark.parametrize(
     ("kind", "root_count", "other_count"),
     [(kind, limits[2] / 20, limits[2] * 1.5) for kind, limits in LIMITS.items()]
-    + [("concurrent", 150, 10_000)],
+    + [("concurrent", 150, 300_000)],
 )
 def test_long_schedule_is_a_hang_if_root_is_short(client, tmp_path, kind, root_count, other_count):
     bugs = explore_work(client, tmp_path, kind, root_count, other_count).get_program()["bugs"]

@@ -318,6 +318,7 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
                 .queried_name_mask = result.queried_name_mask};
   record.absent_paths = list_absent_paths(record.prefix, result);
   record.has_read_cpu_count = summary.has_read_cpu_count && record.prefix.empty();
+  record.has_batched_atomics = summary.has_batched_atomics;
   if (!result.restricted_loops.empty()) {
     record.restricted_loops = locate_stacks(result.restricted_loops);
   }

@@ -204,7 +204,8 @@ bool TestProcess::send_configuration() const {
       !manifest.accepted_code.empty() || std::ranges::any_of(manifest.suppressions, is_race_rule),
       manifest.accepted_code,
       is_long_test_,
-      manifest.fault_free_code};
+      manifest.fault_free_code,
+      manifest.monitored_code.empty()};
   if (!runtime_api::send_message(socket_.get(), configuration)) return false;
   if (!runtime_api::is_monitor_mode(mode_)) return true;
   std::vector<runtime_api::MonitoredModule> modules;

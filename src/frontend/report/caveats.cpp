@@ -11,6 +11,7 @@ namespace heddle {
 namespace {
 
 constexpr std::string_view kNdebugCaveat = "assertions are compiled out (NDEBUG)";
+constexpr std::string_view kBatchCaveat = "races and memory errors are not checked beyond 8 times max_steps";
 
 std::string describe_share(uint64_t count, uint64_t total_count, std::string_view plural_noun) {
   return fmt::format(" in {} of {} {}", format_count(count), format_count(total_count),
@@ -55,6 +56,7 @@ std::vector<std::string> list_program_caveats(const RunReport& report, size_t pr
   for (const std::string& location : report.result.programs[program_index].uninterleaved_races) {
     caveats.push_back(fmt::format("the suppressed race at {} is not fully interleaved", location));
   }
+  if (report.result.programs[program_index].has_batched_atomics) caveats.emplace_back(kBatchCaveat);
   return caveats;
 }
 
@@ -81,7 +83,9 @@ std::string format_run_caveats(const RunReport& report) {
                        std::ranges::count_if(report.run.programs, has_power_loss)) +
          format_caveat(kNdebugCaveat, std::ranges::count_if(report.run.programs, has_ndebug_file)) +
          format_caveat("suppressed races are not fully interleaved",
-                       std::ranges::count_if(report.result.programs, has_uninterleaved_race));
+                       std::ranges::count_if(report.result.programs, has_uninterleaved_race)) +
+         format_caveat(kBatchCaveat, std::ranges::count_if(report.result.programs,
+                                                           &ProgramResult::has_batched_atomics));
 }
 
 }  // namespace heddle

@@ -123,6 +123,7 @@ Json build_program_json(const RunReport& report, size_t index) {
           {"restricted_loops", result.restricted_loops},
           {"absent_paths", result.absent_paths},
           {"has_read_cpu_count", result.has_read_cpu_count},
+          {"has_batched_atomics", result.has_batched_atomics},
           {"reached_loop_limit", result.reached_loop_limit},
           {"suppressions", build_json_array(result.suppressions, build_suppression_json)},
           {"uninterleaved_races", result.uninterleaved_races},

@@ -16,12 +16,28 @@ internal __dso_handle
 
 .text
 
+internal heddle_call_host_unbatched
+  .cfi_startproc
+  pop %r11
+  .cfi_def_cfa_offset 0
+  .cfi_register rip, r11
+  jmp .Lstore_request
+.Lrun_batched_request:
+  push %r11
+  .cfi_def_cfa_offset 8
+  .cfi_offset rip, -8
+  jmp heddle_run_batched_request
+  .cfi_endproc
+
 internal heddle_call_host
   .cfi_startproc
   pop %r11
   .cfi_def_cfa_offset 0
   .cfi_register rip, r11
 internal heddle_leave_guest
+  cmpl $0, HEDDLE_ATOMIC_BATCH
+  jne .Lrun_batched_request
+.Lstore_request:
   mov %rdi, HEDDLE_REQUEST + 0
   mov %rsi, HEDDLE_REQUEST + 8
   mov %rdx, HEDDLE_REQUEST + 16

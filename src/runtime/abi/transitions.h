@@ -9,6 +9,7 @@
 #include <cstdint>
 
 #include "runtime/abi/address_space.h"
+#include "runtime/abi/atomic_batch.h"
 #include "runtime/abi/heap_block.h"
 #include "runtime/abi/request.h"
 
@@ -44,6 +45,7 @@ struct ControlBlock {
   uint64_t jump_target;
   int64_t access_budget;  // The instrumented accesses that the segment may still make.
   uint64_t helper_argument;
+  AtomicBatch atomic_batch;
   uint64_t thread_pointer;     // The current %fs base.
   HeapActivity heap_activity;  // Of the running segment.
   SegmentPartState parts;
@@ -58,6 +60,7 @@ static_assert(offsetof(Context, x87_control) == HEDDLE_CONTEXT_X87_CONTROL);
 static_assert(HEDDLE_CONTROL_BLOCK + offsetof(ControlBlock, request) == HEDDLE_REQUEST);
 static_assert(HEDDLE_CONTROL_BLOCK + offsetof(ControlBlock, helper_argument) ==
               HEDDLE_HELPER_ARGUMENT);
+static_assert(HEDDLE_CONTROL_BLOCK + offsetof(ControlBlock, atomic_batch) == HEDDLE_ATOMIC_BATCH);
 
 inline ControlBlock& get_control_block() { return *to_pointer<ControlBlock>(HEDDLE_CONTROL_BLOCK); }
 
@@ -78,6 +81,8 @@ extern "C" {
 
 // Guest: makes a request and returns the reply.
 Word heddle_call_host(RequestHeader header, uint64_t object, Word value, Word operand);
+// The same, also for a request that ControlBlock::atomic_batch would let the guest execute.
+Word heddle_call_host_unbatched(RequestHeader header, uint64_t object, Word value, Word operand);
 // Host: runs `code` with ControlBlock::context and `reply` until the guest's next request.
 void heddle_enter_guest(uint64_t code, Word reply);
 // Helper or signal handler: returns from heddle_enter_guest without storing a context or request.

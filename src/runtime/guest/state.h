@@ -84,6 +84,7 @@ struct alignas(kPageSize) GuestConfiguration {
   bool is_sandboxed;
   bool has_race_rules;      // As in runtime_api::Configuration. Only the host reads it.
   bool is_long_test;        // The same.
+  bool may_batch_atomics;   // The same.
   bool has_program_tls;     // The program defines a thread-local variable.
   uint8_t failure_formats;  // From detect_failure_formats.
   pthread_t main_thread;

@@ -33,6 +33,7 @@ struct RecordFindings {
   std::vector<std::string> absent_paths;
   bool has_read_cpu_count = false;
   std::vector<std::string> uninterleaved_races;
+  bool has_batched_atomics = false;
 
   void visit_fields(auto& reader) {
     reader(findings, matched_suppressions);
@@ -42,6 +43,7 @@ struct RecordFindings {
     if (!reader.empty()) reader(queried_name_mask);
     if (!reader.empty()) reader(absent_paths, has_read_cpu_count);
     if (!reader.empty()) reader(uninterleaved_races);
+    if (!reader.empty()) reader(has_batched_atomics);
   }
 };
 

@@ -27,6 +27,7 @@ struct Tally {
   std::map<std::string, uint64_t> absent_path_counts;
   bool has_read_cpu_count = false;
   std::map<std::string, uint64_t> uninterleaved_race_counts;  // By location.
+  bool has_batched_atomics = false;
 
   // `other` must count a disjoint set of schedules.
   void merge_tally(const Tally& other);

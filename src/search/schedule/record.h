@@ -103,6 +103,8 @@ struct Record {
   // of those accesses are not explored.
   std::vector<std::string> uninterleaved_races;
   BlockedKind blocked_kind = BlockedKind::kOther;  // With `blocked_cause`.
+  // Whether its end ran in batches, in which the detectors are off.
+  bool has_batched_atomics = false;
 
   Outcome get_outcome() const { return findings.empty() ? Outcome::kPass : findings.front().kind; }
   bool operator==(const Record&) const = default;

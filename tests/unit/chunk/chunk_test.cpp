@@ -45,6 +45,7 @@ Record make_random_root(std::mt19937_64& random) {
   if (random() % 2 == 0) record.restricted_loops = {"queue.h:7", "ring.h:21"};
   if (random() % 4 == 0) record.absent_paths = {"/proc/stat", "/sys/block"};
   record.has_read_cpu_count = random() % 4 == 0;
+  record.has_batched_atomics = random() % 5 == 0;
   record.reached_loop_limit = random() % 2 == 0;
   record.queried_name_mask = random() % 4 == 0 ? random() : 0;
   return record;

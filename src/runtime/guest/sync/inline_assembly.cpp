@@ -23,8 +23,9 @@ struct HookFrame {
 };
 
 extern "C" {
-// A helper; see native/instruction_cache.cpp.
-void heddle_describe_instruction(const void* instruction, InstructionAccess* access);
+// A helper; see native/instruction_cache.cpp. Returns whether two atomic operations fit into the
+// current AtomicBatch.
+bool heddle_describe_instruction(const void* instruction, InstructionAccess* access);
 void __tsan_atomic_thread_fence(int order);
 void __tsan_read_range(void* address, size_t size);
 void __tsan_write_range(void* address, size_t size);
@@ -36,7 +37,7 @@ class HookedInstruction {
  public:
   explicit HookedInstruction(const HookFrame& frame)
       : frame_(frame), code_(frame.return_address + HEDDLE_HOOK_KIND_OFFSET + 1) {
-    heddle_describe_instruction(code_, &access_);
+    is_batched_ = heddle_describe_instruction(code_, &access_);
   }
 
   void model_access() const {
@@ -188,12 +189,17 @@ class HookedInstruction {
   }
 
   void run_step_preserving_x87_stack() const {
+    const bool may_report_change =
+        access_.form == AccessForm::kLockedNegation || !is_atomic_operation(access_.update);
+    const bool is_move = access_.form == AccessForm::kLoad || access_.form == AccessForm::kStore;
+    if (is_batched_ && (is_move || !may_report_change)) return run_step();
     call_preserving_x87_state([this] { run_step(); });
   }
 
   const HookFrame& frame_;
   const uint8_t* code_;
   InstructionAccess access_;
+  bool is_batched_;
 };
 
 }  // namespace

@@ -145,6 +145,7 @@ void OperationExecutor::check_access(const Operation& operation, Word old_state,
 
 void OperationExecutor::add_thread(ThreadId parent, ThreadId child) {
   state_.is_first_creation = state_.sync.thread_count == 2;
+  if (state_.is_first_creation) state_.progress.first_creation_step = state_.progress.step_count;
   state_.detector.reset_thread(child);
   state_.spins.note_side_effect(child);
   loops_.get_polling_loops().restart_all_series();

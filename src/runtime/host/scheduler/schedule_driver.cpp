@@ -238,10 +238,9 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   const ScheduleProgress& progress = scheduler.get_progress();
   const PollingLoops& polling_loops = scheduler.get_polling_loops();
   DeviationOffers& deviations = scheduler.get_deviations();
-  const uint32_t switch_step_limit = scheduler.get_settings().get_switch_step_limit();
   std::optional<PctSampler> sampler;
   if (runtime_api::SampleParameters sample = request.sample; sample.depth != 0) {
-    sample.step_count = std::min(sample.step_count, switch_step_limit);
+    sample.step_count = std::min(sample.step_count, scheduler.get_switch_step_limit());
     sampler.emplace(sample, progress.step_count);
   }
   std::unique_ptr<GuidedSampler> guided_sampler;
@@ -256,6 +255,7 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
     const StepOptions* options = scheduler.prepare_step();
     if (options == nullptr) break;
     const uint32_t step = progress.step_count;
+    const uint32_t switch_step_limit = scheduler.get_switch_step_limit();
     const uint32_t earlier_entry_count = progress.prefix_entry_count;
     deviations.begin_step(step);
     if (next_entry != prefix.end() && next_entry->step == step) {
@@ -299,6 +299,7 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   result.queried_name_mask = progress.queried_name_mask;
   result.absent_paths = scheduler.get_absent_paths().list_lookups();
   summary.has_read_cpu_count = progress.has_read_cpu_count;
+  summary.has_batched_atomics = progress.has_batches;
   result.extended_step_count = polling_loops.get_extended_step_count();
   if (request.trace_detail == TraceDetail::kStepsAndStacks) {
     result.fault_notes = scheduler.get_faults().get_notes();

@@ -20,9 +20,11 @@ namespace heddle::runtime {
 struct ScheduleProgress {
   Fingerprint steps_fingerprint;  // Without the enabled sets.
   ThreadSet last_enabled;
-  uint64_t enabled_sets_hash;  // The sum over the steps at which last_enabled has changed.
-  uint64_t queried_name_mask;  // As in Record.
+  uint64_t enabled_sets_hash;        // The sum over the steps at which last_enabled has changed.
+  uint64_t queried_name_mask;        // As in Record.
+  uint64_t batched_operation_count;  // See atomic_batches.h.
   uint32_t step_count;
+  uint32_t first_creation_step;
   uint32_t sequential_step_count;  // As defined by StepLimits.
   uint32_t fused_step_count;
   uint32_t prefix_entry_count;
@@ -33,6 +35,7 @@ struct ScheduleProgress {
   bool wrote_since_lock;       // Whether a shared write followed the last lock operation.
   bool has_read_cpu_count;
   bool has_passed_step_limit;  // In a long test.
+  bool has_batches;
   // Whether only one thread has run since its deadline ended while other threads were working.
   bool has_interrupted_work;
 
@@ -42,7 +45,9 @@ struct ScheduleProgress {
     return fingerprint.get_value();
   }
   StepLimits::Counts get_step_counts() const {
-    return {step_count - sequential_step_count, sequential_step_count};
+    const auto batched_count =
+        static_cast<uint32_t>(batched_operation_count / StepLimits::kBatchedOperationsPerStep);
+    return {step_count - sequential_step_count, sequential_step_count + batched_count};
   }
 };
 
@@ -63,10 +68,8 @@ struct ScheduleState {
   uint32_t get_remaining_step_count() const {
     return limits.get_remaining_step_count(progress.get_step_counts());
   }
-  // Whether the current step, or between two steps the last one, is at or above max_switch_step.
-  bool has_passed_switch_steps() const {
-    return progress.step_count > settings.get_switch_step_limit();
-  }
+  // Whether the current step, or between two steps the last one, is at or above switch_step_limit.
+  bool has_passed_switch_steps() const { return progress.step_count > switch_step_limit; }
   bool is_timer_thread_running() const { return get_running_thread() == sync.timer_thread; }
   Detector::Accessor get_accessor(ThreadId thread) const {
     return {thread, sync.happens_before.get_time(thread), sync.unfinished_threads.size() == 1};
@@ -88,6 +91,7 @@ struct ScheduleState {
   const ScheduleSettings settings;
   const StepLimits limits;
   bool is_detecting = settings.race_check;
+  uint32_t switch_step_limit = settings.get_switch_step_limit();  // Batches lower it.
   UndoLog& undo_log;
   SyncState sync;
   Detector detector;

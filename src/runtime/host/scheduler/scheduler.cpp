@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "runtime/host/scheduler/atomic_batches.h"
 #include "runtime/host/support/word_hash.h"
 
 namespace heddle::runtime {
@@ -85,6 +86,8 @@ runtime_api::Step Scheduler::execute_single_step(ThreadId thread) {
     step.operation = OperationKind::kYield;
   } else {
     state_.sync.machine.begin_step(thread);
+    if (progress.has_passed_step_limit) [[unlikely]]
+      begin_atomic_batch(state_);
     if (state_.threads[thread].request.header.wait_mode == WaitMode::kTimed) time_.end_wait();
     const Word reply = operations_.execute_operation(thread, &step);
     step.value = static_cast<uint64_t>(reply);
@@ -93,6 +96,10 @@ runtime_api::Step Scheduler::execute_single_step(ThreadId thread) {
     state_.heap_reuse.begin_step(thread, step.operation);
     runner_.run_thread(thread, reply);
     state_.heap_reuse.end_step(thread);
+    if (progress.has_batches) [[unlikely]] {
+      end_atomic_batch(state_);
+      is_choice_repeatable_ = false;  // The limit is nearer than the steps show.
+    }
   }
   time_.end_step();
 
@@ -143,6 +150,7 @@ void Scheduler::restrict_switch_points(runtime_api::ScheduleResult& result) cons
 }
 
 void Scheduler::report_watched_access(AccessKind kind, AddressRange range, const Context& context) {
+  if (state_.progress.has_batches) return;
   state_.sync.machine.get_aliases().for_each_checked_part(range, [&](AddressRange part) {
     state_.detector.add_watched_access(state_.get_accessor(state_.get_running_thread()), kind, part,
                                        context);

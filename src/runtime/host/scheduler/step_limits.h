@@ -17,6 +17,8 @@ class StepLimits {
 
   // A long test may pass both limits, up to this many times max_steps in all.
   static constexpr uint64_t kLongTestFactor = 64;
+  // This many operations in batches count as one sequential step.
+  static constexpr uint64_t kBatchedOperationsPerStep = 32;
 
   struct Counts {
     uint32_t concurrent;

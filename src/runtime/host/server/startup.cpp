@@ -82,6 +82,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
   configure_guest(configuration.settings, true);
   guest_configuration.has_race_rules = configuration.has_race_rules;
   guest_configuration.is_long_test = configuration.is_long_test;
+  guest_configuration.may_batch_atomics = configuration.may_batch_atomics;
   if (configuration.has_race_rules) enable_repeated_callbacks();
   initialize_kernel_model(configuration.inputs);
   remove_process_randomness();

@@ -1,5 +1,6 @@
 // The helper that decodes the instructions of inline assembly for guest/sync/inline_assembly.cpp.
-// Its result depends only on constant code, so a memoized segment needs no input for it.
+// Outside an AtomicBatch, its result depends only on constant code, so a memoized segment needs no
+// input for it.
 
 #include <array>
 #include <cstring>
@@ -33,7 +34,7 @@ extern "C" uint64_t heddle_on_describe_instruction(const char* code, void* acces
   }
   mark_guest_range(to_address(access), entry.access.size(), kTouched | kWritten);
   std::memcpy(access, entry.access.data(), entry.access.size());
-  return 0;
+  return get_control_block().atomic_batch.has_room(2) ? 1 : 0;
 }
 
 }  // namespace heddle::runtime
