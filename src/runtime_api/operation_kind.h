@@ -43,6 +43,7 @@ enum class OperationKind : uint8_t {
   kSleep,
   kThreadCancel,
   kFileOperation,
+  kTimerEvent,  // Only in a Step: a timer of the kernel model expires, or its setting has changed.
   kWakeupChoice,
 };
 
@@ -82,6 +83,7 @@ inline const char* get_operation_name(OperationKind kind) {
                                         "sleep",
                                         "cancel",
                                         "file_operation",
+                                        "timer_event",
                                         "wakeup_choice"};
   static_assert(kNames.size() == static_cast<size_t>(OperationKind::kWakeupChoice) + 1);
   const auto index = static_cast<size_t>(kind);

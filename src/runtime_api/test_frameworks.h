@@ -1,58 +1,22 @@
-// What the runtime and the loader of programs know of each test framework. How a binary lists and
+// The test frameworks that the runtime and the loader of programs know. How a binary lists and
 // selects its cases is in execution/executor/cases/case_adapter.h.
 #pragma once
 
-#include <algorithm>
-#include <array>
-#include <string_view>
+#include "runtime_api/frameworks/catch2.h"
+#include "runtime_api/frameworks/doctest.h"
+#include "runtime_api/frameworks/google_test.h"
 
 namespace heddle::runtime_api {
 
-struct TestFrameworkTraits {
-  // The lists end at their first empty element.
-  template <size_t kSize>
-  using Texts = std::array<std::string_view, kSize>;
-
-  std::string_view name;
-  std::string_view signature;  // A constant that occurs in each binary with the framework.
-  Texts<2> library_prefixes;   // Of the file names of its shared libraries.
-  std::string_view mangled_namespace;
-  // Parts of the mangled names of the functions through which the program starts or ends it.
-  Texts<6> entry_functions;
-  // Parts of the mangled names of the framework's functions that run a case, a fixture or global
-  // set-up. The program's own code may be inlined into those.
-  Texts<7> case_functions;
-
-  bool is_own_library(std::string_view file_name) const {
-    return std::ranges::any_of(library_prefixes, [&](std::string_view prefix) {
-      return !prefix.empty() && file_name.starts_with(prefix);
-    });
-  }
-};
-
-inline constexpr TestFrameworkTraits kGoogleTestTraits{
-    .name = "GoogleTest",
-    .signature = "[ RUN      ]",
-    .library_prefixes = {"libgtest", "libgmock"},
-    .mangled_namespace = "7testing",
-    .entry_functions = {"8UnitTest3Run", "8UnitTest11GetInstance", "8UnitTestD", "12UnitTestImpl",
-                        "InitGoogle", "MakeAndRegisterTestInfo"},
-    .case_functions = {"4Test3Run", "TestBody", "CreateTest", "DeleteSelf", "IfSupportedINS_4Test",
-                       "SetUp", "TearDown"}};
-
-inline constexpr TestFrameworkTraits kCatch2Traits{.name = "Catch2",
-                                                   .signature = "Catch",
-                                                   .library_prefixes = {"libCatch2"},
-                                                   .mangled_namespace = "5Catch",
-                                                   .entry_functions = {"7Session", "7AutoReg"},
-                                                   .case_functions = {"invoke"}};
-
-inline constexpr TestFrameworkTraits kDoctestTraits{.name = "doctest",
-                                                    .signature = "[doctest]",
-                                                    .mangled_namespace = "7doctest",
-                                                    .entry_functions = {"7Context", "7regTest"}};
-
 inline constexpr std::array kTestFrameworks{&kGoogleTestTraits, &kCatch2Traits, &kDoctestTraits};
+
+// Whether `predicate` holds for a text in the member `list` of any framework.
+template <size_t kCapacity>
+bool has_framework_text(TextList<kCapacity> TestFrameworkTraits::*list, auto predicate) {
+  return std::ranges::any_of(kTestFrameworks, [&](const TestFrameworkTraits* framework) {
+    return std::ranges::any_of(framework->*list, predicate);
+  });
+}
 
 // Returns a mangled C++ name from its outermost namespace on, or an empty view for another name.
 constexpr std::string_view get_qualified_name(std::string_view name) {

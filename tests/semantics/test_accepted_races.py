@@ -273,18 +273,30 @@ def test_bit_field_store_preserves_other_members(client, compiler, level):
     assert (program["status"], program["bugs"]) == ("complete", [])
 
 
-@pytest.mark.xfail(strict=True, reason="a structure assignment is one step per side")
-def test_torn_structure_copy_is_found(client, tmp_path):
-    source = """#include "test_threads.h"
+@pytest.mark.parametrize(
+    "copy",
+    [
+        "memcpy(&(to), &(from), size)",
+        pytest.param(
+            "to = from",
+            marks=pytest.mark.xfail(strict=True, reason="GCC's assignment is one step per side"),
+        ),
+    ],
+)
+def test_torn_structure_copy_is_found(client, tmp_path, copy):
+    source = f"#define COPY(to, from) {copy}\n"
+    source += """#include <string.h>
+        #include "test_threads.h"
+        size_t size = 32;
         struct { long words[4]; } shared, ones = {{1, 1, 1, 1}}, copy;
-        static void write_structure(void) { shared = ones; }
-        static void read_structure(void) { copy = shared; }
+        static void write_structure(void) { COPY(shared, ones); }
+        static void read_structure(void) { COPY(copy, shared); }
         int main(void) {
           RUN_THREADS(write_structure, read_structure);
           assert(copy.words[0] == copy.words[3]);
         }"""
     (tmp_path / "rules").write_text("race:_structure$")
     run = client.explore_program(
-        compile_text(source), options=["--suppressions", tmp_path / "rules"]
+        compile_text(source, compiler="gcc"), options=["--suppressions", tmp_path / "rules"]
     )
     assert [bug["kind"] for bug in run.get_program()["bugs"]] == ["assertion"]

@@ -233,3 +233,9 @@ def test_program_started_directly_uses_real_files_and_modelled_pipes(tmp_path):
     for name in ("rename_during_read", "undrained_edge", "lost_pipe_wakeup"):
         subprocess.run([compile_program(f"correct/descriptors/{name}.c")], cwd=tmp_path, check=True)
     assert (tmp_path / "manifest").read_text() == "1 2"
+
+
+def test_trace_names_the_expiration_of_a_timer(client):
+    binary = compile_text("#include <unistd.h>\nint main(void) { alarm(1); pause(); }")
+    trace = client.run_command("replay", "--prefix", "root", "--", binary, exit_codes=(0, 1, 3))
+    assert "timer_event" in trace.stdout

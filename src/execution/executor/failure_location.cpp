@@ -8,6 +8,7 @@
 #include <regex>
 
 #include "base/hash.h"
+#include "runtime_api/test_frameworks.h"
 #include "search/schedule/outcome.h"
 
 namespace heddle {
@@ -134,13 +135,15 @@ std::string collapse_white_space(std::string_view text) {
 // an earlier check. The `stack` of a throw and the message tell such failures apart.
 FindingLocation locate_framework_failure(const runtime_api::RawFinding& raw,
                                          std::span<const Frame> stack, Symbolizer& symbolizer) {
-  static const std::regex kException("unexpected exception with messages?:|THREW exception:");
   constexpr size_t kMaxMessageSize = 200;
   FindingLocation location = parse_location(raw.location, {}, symbolizer);
-  std::smatch exception;
-  const bool has_heading = std::regex_search(raw.check_text, exception, kException);
-  if (!has_heading && !location.frames.empty()) return location;
-  const size_t start = has_heading ? exception.position() : 0;
+  size_t start = std::string::npos;
+  for (const runtime_api::TestFrameworkTraits* framework : runtime_api::kTestFrameworks) {
+    for (const std::string_view heading : framework->exception_headings)
+      start = std::min(start, raw.check_text.find(heading));
+  }
+  if (start == std::string::npos && !location.frames.empty()) return location;
+  if (start == std::string::npos) start = 0;
   const std::string message = remove_numbers(collapse_white_space(raw.check_text.substr(start)));
   std::string suffix = ": " + message.substr(0, kMaxMessageSize);
   if (raw.origin == Origin::kFrameworkException && message.size() > kMaxMessageSize) {

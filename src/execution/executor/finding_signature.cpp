@@ -8,15 +8,21 @@
 #include <set>
 
 #include "base/hash.h"
+#include "runtime_api/test_frameworks.h"
 #include "search/schedule/outcome.h"
 #include "search/schedule/signature.h"
 
 namespace heddle {
 namespace {
 
-// Catch2 and doctest number the functions, classes and namespaces of a file's test cases.
+// Frameworks number the functions, classes and namespaces of a file's test cases.
 std::string remove_generated_names(const std::string& name) {
-  static const std::regex kGeneratedName(R"((DOCTEST_ANON|CATCH2_INTERNAL|C_A_T_C_H)_\w{1,80})");
+  static const std::regex kGeneratedName = [] {
+    std::vector<std::string_view> prefixes;
+    for (const runtime_api::TestFrameworkTraits* framework : runtime_api::kTestFrameworks)
+      std::ranges::copy(framework->generated_name_prefixes, std::back_inserter(prefixes));
+    return std::regex(fmt::format(R"(({})\w{{1,80}})", fmt::join(prefixes, "|")));
+  }();
   return std::regex_replace(name, kGeneratedName, "");
 }
 

@@ -28,16 +28,6 @@ bool is_toolchain_name(std::string_view name) {
          std::ranges::find(kNames, name.substr(0, name.find('.'))) != kNames.end();
 }
 
-struct TestFrameworkNames {
-  std::string_view mangled_namespace;
-  // The namespace alone could be the user's, so a binary must also have a member of this class.
-  std::string_view member_prefix;
-};
-
-constexpr auto kTestFrameworks = std::to_array<TestFrameworkNames>(
-    {{runtime_api::kGoogleTestTraits.mangled_namespace, "_ZN7testing8UnitTest"},
-     {runtime_api::kCatch2Traits.mangled_namespace, "_ZN5Catch7AutoReg"}});
-
 }  // namespace
 
 bool is_test_framework_library(std::string_view file_name) {
@@ -49,13 +39,14 @@ bool is_test_framework_library(std::string_view file_name) {
 bool is_modelled_library(std::string_view file_name) { return file_name == "liburing.so.2"; }
 
 ExemptCode::ExemptCode(const ElfFile& binary) {
-  for (const TestFrameworkNames& framework : kTestFrameworks) {
+  for (const runtime_api::TestFrameworkTraits* framework : runtime_api::kTestFrameworks) {
+    if (framework->archive_symbol_prefix.empty()) continue;
     const auto is_member = [&](std::string_view name) {
-      return name.starts_with(framework.member_prefix);
+      return name.starts_with(framework->archive_symbol_prefix);
     };
     if (std::ranges::any_of(binary.get_symbols(), is_member, &ElfSymbol::name) ||
         std::ranges::any_of(binary.get_imported_names(), is_member)) {
-      framework_namespaces_.emplace_back(framework.mangled_namespace);
+      framework_namespaces_.emplace_back(framework->mangled_namespace);
     }
   }
 }

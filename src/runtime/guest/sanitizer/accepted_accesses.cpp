@@ -80,7 +80,7 @@ HEDDLE_STEPPED_ACCESS void heddle_step_range(void* address, size_t size, Operati
   prevent_tail_call();
 }
 
-// `function` is memmove, memset or memcmp. The whole call is one step.
+// `function` is memmove, memset or memcmp.
 using MemoryFunction = uint64_t (*)(void*, void*, size_t);
 
 HEDDLE_STEPPED_ACCESS uint64_t heddle_step_call(void* first, void* second, size_t size,
@@ -127,13 +127,23 @@ extern "C" uint64_t compare_bytes(void*, void*, size_t) asm("memcmp");
 template <MemoryFunction kFunction, OperationKind kOperation, bool kHasSecondPointer>
 uint64_t call_memory_function(void* first, void* second, size_t size) {
   const uint8_t flags = take_acceptance_flags();
-  if (size != 0 && needs_step(first, flags)) {
-    return heddle_step_call(first, second, size, kFunction, kOperation, first);
-  }
-  if (size != 0 && kHasSecondPointer && needs_step(second, flags)) {
-    return heddle_step_call(first, second, size, kFunction, kAtomicLoad, second);
-  }
-  return kFunction(first, second, size);
+  const bool is_first_stepped = size != 0 && needs_step(first, flags);
+  if (!is_first_stepped && (size == 0 || !kHasSecondPointer || !needs_step(second, flags)))
+    return kFunction(first, second, size);
+  const auto step_part = [&](size_t begin, size_t end) {
+    void* first_part = static_cast<char*>(first) + begin;
+    void* second_part = kHasSecondPointer ? static_cast<char*>(second) + begin : second;
+    return heddle_step_call(first_part, second_part, end - begin, kFunction,
+                            is_first_stepped ? kOperation : kAtomicLoad,
+                            is_first_stepped ? first_part : second_part);
+  };
+  if (kOperation == kAtomicLoad || size <= sizeof(uint64_t)) return step_part(0, size);
+  // Two steps let another thread see a torn copy, or tear it.
+  const size_t middle = align_up(size / 2, sizeof(uint64_t));
+  const bool is_backward = kHasSecondPointer && to_address(first) - to_address(second) < size;
+  is_backward ? step_part(middle, size) : step_part(0, middle);
+  is_backward ? step_part(0, middle) : step_part(middle, size);
+  return to_address(first);
 }
 
 void ignore_call() {}

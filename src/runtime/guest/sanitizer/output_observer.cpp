@@ -12,6 +12,9 @@
 namespace heddle::runtime {
 namespace {
 
+using runtime_api::kTestFrameworks;
+using runtime_api::TestFrameworkTraits;
+
 // Whether `text` ends like "log.cpp:40", with `separator` as the colon.
 bool ends_with_source_line(std::string_view text, char separator = ':') {
   const auto remove_suffix = [&](char mark, char lowest, char highest) {
@@ -26,12 +29,13 @@ bool ends_with_source_line(std::string_view text, char separator = ':') {
 
 // A separator within a line also occurs in log messages, as in "raft: ERROR: timeout".
 bool has_separator_at(std::string_view output, size_t index) {
-  for (size_t number = 0; number < kFailureFormats.size(); ++number) {
-    const std::string_view separator = kFailureFormats[number].separator;
-    if ((guest_configuration.failure_formats >> number & 1) != 0 &&
-        std::ranges::mismatch(separator, output.substr(index)).in1 == separator.end() &&
-        (separator.ends_with('\n') || ends_with_source_line(output.substr(0, index)))) {
-      return true;
+  for (size_t number = 0; number < kTestFrameworks.size(); ++number) {
+    if ((guest_configuration.failure_formats >> number & 1) == 0) continue;
+    for (const std::string_view separator : kTestFrameworks[number]->failure_separators) {
+      if (std::ranges::mismatch(separator, output.substr(index)).in1 == separator.end() &&
+          (separator.ends_with('\n') || ends_with_source_line(output.substr(0, index)))) {
+        return true;
+      }
     }
   }
   return false;
@@ -42,6 +46,13 @@ bool contains_phrase(std::string_view text, std::string_view phrase) {
     if (std::ranges::mismatch(phrase, text).in1 == phrase.end()) return true;
   }
   return false;
+}
+
+bool contains_framework_phrase(std::string_view text,
+                               std::string_view TestFrameworkTraits::*phrase) {
+  return std::ranges::any_of(kTestFrameworks, [&](const TestFrameworkTraits* framework) {
+    return !(framework->*phrase).empty() && contains_phrase(text, framework->*phrase);
+  });
 }
 
 void append_to_check(std::string_view output, FailedCheck& check) {
@@ -61,16 +72,22 @@ bool may_continue_in_next_write(std::string_view output) {
   return !output.ends_with('\n') || output.size() % kMinBlockSize == 0;
 }
 
-// `line` follows a failed check. doctest repeats the heading of a case for each of its subcases.
+// `line` follows a failed check. The heading of a case is repeated for each of its subcases.
 void discard_expected_failure(std::string_view line, FrameworkState& state) {
-  if (contains_phrase(line, " so marking it as not failed") && !state.is_check_confirmed) {
+  if (contains_framework_phrase(line, &TestFrameworkTraits::expected_failure_phrase) &&
+      !state.is_check_confirmed) {
     FailedCheck& check = guest_process.output.failed_check;
     check.text[0] = 0;
     check.size = check.open_descriptor = check.overflow_hash = 0;
     state.has_discarded_check = true;
   }
-  if (contains_phrase(line, "assertions: ") && contains_phrase(line, " failed as expected")) {
-    state.has_unidentified_expected_failure = true;
+  for (const TestFrameworkTraits* framework : kTestFrameworks) {
+    const auto& parts = framework->expected_failure_summary;
+    if (!std::ranges::empty(parts) && std::ranges::all_of(parts, [&](std::string_view part) {
+          return contains_phrase(line, part);
+        })) {
+      state.has_unidentified_expected_failure = true;
+    }
   }
 }
 
@@ -86,7 +103,8 @@ void track_framework_case(const OutputLine& line, FrameworkState& state) {
     state.case_hash = hash;
   }
   constexpr size_t kRuleWidth = 79;
-  if (size == kRuleWidth && contains_phrase(text, "========")) state.is_before_heading = true;
+  if (size == kRuleWidth && contains_framework_phrase(text, &TestFrameworkTraits::case_rule))
+    state.is_before_heading = true;
   if (has_check) discard_expected_failure(text, state);
 }
 
@@ -140,9 +158,8 @@ uint8_t detect_failure_formats() {
     std::vector<AddressRange> segments = object.list_segments(0);
     if (segments.empty()) segments = object.list_segments(PF_X);
     for (const AddressRange& constants : segments) {
-      for (size_t number = 0; number < kFailureFormats.size(); ++number) {
-        if (to_text(constants).find(kFailureFormats[number].framework->signature) !=
-            std::string_view::npos) {
+      for (size_t number = 0; number < kTestFrameworks.size(); ++number) {
+        if (to_text(constants).find(kTestFrameworks[number]->signature) != std::string_view::npos) {
           formats |= 1U << number;
         }
       }
@@ -188,8 +205,7 @@ void observe_output(int descriptor, std::string_view output) {
 }
 
 bool has_exception_report(std::string_view text) {
-  return contains_phrase(text, "C++ exception ") || contains_phrase(text, "THREW exception:") ||
-         contains_phrase(text, "unexpected exception with message");
+  return contains_framework_phrase(text, &TestFrameworkTraits::exception_phrase);
 }
 
 void observe_new_exception(const void* exception) {
@@ -211,7 +227,7 @@ void observe_caught_exception(const void* exception) {
       guest_process.output.framework.ignores_exceptions) {
     return;
   }
-  // doctest does not flush its report.
+  // Not every framework flushes its report.
   const FailedCheck& check = guest_process.output.failed_check;
   const std::string_view text =
       check.size != 0 ? std::string_view(check.text.data(), check.size)

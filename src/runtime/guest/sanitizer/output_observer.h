@@ -10,19 +10,6 @@
 
 namespace heddle::runtime {
 
-// A test framework prints a failed check as "FILE:LINE", `separator` and a message, and continues.
-struct FailureFormat {
-  const runtime_api::TestFrameworkTraits* framework;
-  std::string_view separator;
-};
-
-inline constexpr auto kFailureFormats = std::to_array<FailureFormat>({
-    {&runtime_api::kGoogleTestTraits, ": Failure\n"},
-    {&runtime_api::kCatch2Traits, ": FAILED:\n"},
-    {&runtime_api::kDoctestTraits, ": ERROR: "},
-    {&runtime_api::kDoctestTraits, ": FATAL ERROR: "},
-});
-
 // Of a failure that is no exception, only this many bytes are reported.
 inline constexpr size_t kMaxCheckSize = 1023;
 
@@ -35,13 +22,13 @@ struct FailedCheck {
   std::array<char, 16 * 1024> text;  // Null-terminated.
 };
 
-// doctest and Catch2 print the failures that a case expects as they print others.
+// Some frameworks print the failures that a case expects as they print others.
 struct FrameworkState {
-  uint64_t case_hash;  // Of the first line of doctest's latest heading, which locates the case.
+  uint64_t case_hash;  // Of the first line of the latest heading, which locates the case.
   bool is_before_heading;
   bool is_check_confirmed;                 // The case of the FailedCheck has ended as a failure.
   bool has_discarded_check;                // An earlier FailedCheck was expected.
-  bool has_unidentified_expected_failure;  // Catch2 only counts those.
+  bool has_unidentified_expected_failure;  // The framework only counts those.
   bool ignores_exceptions;
 };
 
@@ -62,7 +49,7 @@ struct ProcessOutput {
   FailedCheck failed_check;
 };
 
-// Host: returns a mask with bit N set if the program contains the signature of kFailureFormats[N].
+// Host: returns a mask with bit N set if the program contains the signature of kTestFrameworks[N].
 uint8_t detect_failure_formats();
 
 // Inspects the bytes of one write to the standard output (1) or the standard error (2).

@@ -121,14 +121,15 @@ void refine_framework_failure(const Scheduler& scheduler, RawFinding& finding) {
 }
 
 // Returns the FailedCheck from `offset` on. The exception's text may have empty lines, so only one
-// that precedes a rule, a bracket or another failure ends it.
+// that precedes a terminator or another failure ends it.
 std::string read_exception_report(Machine& machine, size_t offset) {
   const FailedCheck& check = guest_process.output.failed_check;
   std::string text = machine.read_string(to_address(check.text.data()) + offset, check.text.size());
   for (size_t end = 0; (end = text.find("\n\n", end)) != std::string::npos; ++end) {
     const std::string_view rest = std::string_view(text).substr(end + 2);
-    if (rest.starts_with("========") || rest.starts_with("--------") ||
-        rest.starts_with("[  FAILED  ]") || starts_with_failure(rest)) {
+    const auto is_next = [&](std::string_view part) { return rest.starts_with(part); };
+    if (has_framework_text(&runtime_api::TestFrameworkTraits::failure_terminators, is_next) ||
+        starts_with_failure(rest)) {
       return text.substr(0, end);
     }
   }
@@ -139,25 +140,33 @@ std::string read_exception_report(Machine& machine, size_t offset) {
   return text;
 }
 
+// The message of the FailedCheck, which starts with `check`, is at `offset`.
+void add_framework_message(const Scheduler& scheduler, const std::string& check, size_t offset,
+                           RawFinding& finding) {
+  std::string text = check.substr(offset, check.find("\n\n", offset) - offset);
+  const bool is_exception = has_exception_report(text);
+  if (is_exception) text = read_exception_report(scheduler.get_sync_state().machine, offset);
+  text.erase(text.find_last_not_of('\n') + 1);
+  finding.message += text;
+  finding.origin =
+      is_exception ? RawFinding::Origin::kFrameworkException : RawFinding::Origin::kFrameworkCheck;
+  finding.check_text = std::move(text);
+  refine_framework_failure(scheduler, finding);
+}
+
 // Adds the first failed check in the output, or else the last line that the thread has printed.
 void add_cause_of_exit(const Scheduler& scheduler, RawFinding& finding) {
   Machine& machine = scheduler.get_sync_state().machine;
   const std::string check =
       machine.read_string(to_address(guest_process.output.failed_check.text.data()), kMaxCheckSize);
-  for (const FailureFormat& format : kFailureFormats) {
-    const size_t separator_index = check.find(format.separator);
-    if (separator_index >= check.find('\n')) continue;
-    finding.location = check.substr(0, separator_index);
-    const size_t text_offset = separator_index + format.separator.size();
-    std::string text = check.substr(text_offset, check.find("\n\n", text_offset) - text_offset);
-    const bool is_exception = has_exception_report(text);
-    if (is_exception) text = read_exception_report(machine, text_offset);
-    text.erase(text.find_last_not_of('\n') + 1);
-    finding.message += " after a " + std::string(format.framework->name) + " failure: " + text;
-    finding.origin = is_exception ? RawFinding::Origin::kFrameworkException
-                                  : RawFinding::Origin::kFrameworkCheck;
-    finding.check_text = std::move(text);
-    return refine_framework_failure(scheduler, finding);
+  for (const runtime_api::TestFrameworkTraits* framework : runtime_api::kTestFrameworks) {
+    for (const std::string_view separator : framework->failure_separators) {
+      const size_t separator_index = check.find(separator);
+      if (separator_index >= check.find('\n')) continue;
+      finding.location = check.substr(0, separator_index);
+      finding.message += " after a " + std::string(framework->name) + " failure: ";
+      return add_framework_message(scheduler, check, separator_index + separator.size(), finding);
+    }
   }
   FindingSite& site = finding.sites.front();
   const auto& [output_line, error_line] = get_guest_thread(site.thread).output.last_lines;

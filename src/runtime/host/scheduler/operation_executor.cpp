@@ -29,7 +29,9 @@ Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* st
   const uint32_t size = request.header.size;
   if (step != nullptr) {
     high_words_ = {};
-    step->operation = kind;
+    const bool is_timer_event =
+        kind == OperationKind::kFileOperation && state_.is_timer_thread_running();
+    step->operation = is_timer_event ? OperationKind::kTimerEvent : kind;
     step->object = request.object;
     step->memory_order = request.header.order;
   }

@@ -25,7 +25,7 @@ CodeRoles* code_roles = nullptr;
 
 CodeRole classify_function(std::string_view name, CodeRole default_role) {
   const auto contains_part = [&](std::string_view part) {
-    return !part.empty() && name.find(part) != std::string_view::npos;
+    return name.find(part) != std::string_view::npos;
   };
   for (const runtime_api::TestFrameworkTraits* framework : runtime_api::kTestFrameworks) {
     if (!runtime_api::get_qualified_name(name).starts_with(framework->mangled_namespace)) continue;
