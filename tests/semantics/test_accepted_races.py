@@ -116,7 +116,7 @@ def test_verdict_names_races_that_are_not_interleaved(
     assert [run.get_program(name)["caveats"] for name in cases] == [[caveat], [], [caveat]]
     assert run.get_program("marked")["suppressions"][0]["rule"] == 'no_sanitize("thread")'
     lines = client.run_command("report", run.run_id).stdout.splitlines()
-    assert lines[0].endswith(caveat)
+    assert any(line.startswith("one:") and line.endswith(caveat) for line in lines)
     assert lines[-1].endswith("not fully interleaved in 2 of 3 programs")
 
 
