@@ -95,3 +95,24 @@ def test_very_long_test_has_its_verdict_and_a_caveat(client, tmp_path, mode, bug
 def test_endless_test_is_blocked(client, tmp_path):
     (group,) = explore_mode(client, tmp_path, "endless").get_program()["blocked"]
     assert f"exceeds 64 times max_steps = {MAX_STEPS}" in group["cause"]
+
+
+def test_contended_spin_lock_is_not_taken_for_a_hang(client):
+    binary = compile_text("""
+        #include <sched.h>
+        #include "test_threads.h"
+        atomic_int lock;
+        static void hold_lock_often(void) {
+          for (int index = 0; index < 20; ++index) {
+            for (int attempt = 0; lock != 0 || atomic_exchange(&lock, 1) != 0;) {
+              __asm__ volatile("" : "+r"(attempt));
+              ++attempt;
+            }
+            for (int pause = 0; pause < 5; ++pause) sched_yield();
+            lock = 0;
+            sched_yield();
+          }
+        }
+        int main(void) { RUN_THREADS(hold_lock_often, hold_lock_often, hold_lock_often); }""")
+    run = client.explore_program(binary, options=["--max-switches", 0, "--max-steps", 8000])
+    assert run.exit_code == 0

@@ -8,7 +8,7 @@ namespace {
 // The batches start this many times max_steps after the first thread creation.
 constexpr uint64_t kExactStepFactor = 8;
 
-constexpr uint32_t kMaxBatchSize = 4096;
+constexpr uint32_t kMaxAtomicBatchSize = 4096;
 // Time slices count steps, so a larger batch would multiply the work until a deadline.
 constexpr uint32_t kMaxTimedBatchSize = 16;
 
@@ -40,7 +40,8 @@ void begin_atomic_batch(ScheduleState& state) {
     }
     start_batches(state);
   }
-  get_control_block().atomic_batch = {state.waiting.empty() ? kMaxBatchSize : kMaxTimedBatchSize};
+  get_control_block().atomic_batch = {state.waiting.empty() ? kMaxAtomicBatchSize
+                                                            : kMaxTimedBatchSize};
 }
 
 void end_atomic_batch(ScheduleState& state) {

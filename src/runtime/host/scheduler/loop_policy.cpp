@@ -157,6 +157,8 @@ bool LoopPolicy::note_step(const Operation& operation, Word old_state, Word repl
 }
 
 bool LoopPolicy::note_possible_poll(const Operation& operation, bool is_changed) {
+  if (is_changed && is_atomic_operation(operation.request.header.operation))
+    state_.progress.last_atomic_change_step = state_.progress.step_count;
   const ThreadId thread = operation.thread;
   const OperationKind kind = operation.request.header.operation;
   bool is_poll = false;
@@ -217,8 +219,10 @@ void LoopPolicy::limit_waiting_loop() {
 bool LoopPolicy::is_making_progress() const {
   const uint32_t step_count = state_.progress.step_count;
   const auto [begin, end] = waiting_loop_steps_;
-  const bool is_only_polling =
-      step_count - end <= kMaxVerdictDistance && end - begin >= state_.settings.max_steps / 2;
+  // The waiters of a contended lock poll all the time, while its holders work.
+  const bool is_only_polling = step_count - end <= kMaxVerdictDistance &&
+                               end >= std::max(begin, state_.progress.last_atomic_change_step) +
+                                          state_.settings.max_steps / 2;
   return !is_only_polling && !state_.spins.is_livelock(step_count);
 }
 

@@ -25,6 +25,7 @@ struct ScheduleProgress {
   uint64_t batched_operation_count;  // See atomic_batches.h.
   uint32_t step_count;
   uint32_t first_creation_step;
+  uint32_t last_atomic_change_step;
   uint32_t sequential_step_count;  // As defined by StepLimits.
   uint32_t fused_step_count;
   uint32_t prefix_entry_count;
