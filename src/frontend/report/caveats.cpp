@@ -11,7 +11,8 @@ namespace heddle {
 namespace {
 
 constexpr std::string_view kNdebugCaveat = "assertions are compiled out (NDEBUG)";
-constexpr std::string_view kBatchCaveat = "races and memory errors are not checked beyond 8 times max_steps";
+constexpr std::string_view kBatchCaveat =
+    "races and memory errors are not checked beyond 8 times max_steps";
 
 std::string describe_share(uint64_t count, uint64_t total_count, std::string_view plural_noun) {
   return fmt::format(" in {} of {} {}", format_count(count), format_count(total_count),
