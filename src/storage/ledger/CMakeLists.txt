@@ -11,7 +11,7 @@ target_link_libraries(heddle_ledger PRIVATE ${absl_flat_hash_set_LINK_LIBRARIES}
 
 pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET rocksdb)
 heddle_add_component(rocksdb_disk
-  SOURCES incremental_compaction.cpp rocksdb_disk.cpp table_salvage.cpp unverified_store.cpp
-          write_sequence.cpp
-  LIBRARIES heddle_base heddle_proto)
+  SOURCES chunk_files.cpp incremental_compaction.cpp rocksdb_disk.cpp table_salvage.cpp
+          unverified_store.cpp write_sequence.cpp
+  LIBRARIES heddle_base heddle_proto heddle_schedule)
 target_link_libraries(heddle_rocksdb_disk PRIVATE ${rocksdb_LINK_LIBRARIES})

@@ -16,9 +16,6 @@ namespace {
 
 using MutationKind = DiskMutation::Kind;
 
-// Version 2 can hold all that version 1 can, so the first commit only replaces the number.
-constexpr const char* kStoreVersion = "2";
-constexpr const char* kVersionKey = "v";
 constexpr size_t kMaxRunIdLength = 128;
 constexpr size_t kPageBytes = size_t{4} << 20;
 constexpr int kRepairPageEntryCount = 4096;
@@ -27,11 +24,8 @@ std::string make_marker_key(const std::string& run_id, ObjectKind kind, const Ob
   return make_run_key(run_id, kind == ObjectKind::kChunk ? kChunkMarkerTag : kReferenceTag, id);
 }
 
-std::string format_sequence(uint64_t sequence) { return fmt::format("{:016x}", sequence); }
-
 // `reference` is a sequence number, then the size of the block unless an earlier release wrote it.
 uint64_t decode_block_size(std::string_view reference) {
-  constexpr size_t kSequenceLength = 16;
   return reference.size() > kSequenceLength
              ? decode_fields<uint64_t>(reference.substr(kSequenceLength))
              : kBlockBytes;
@@ -139,13 +133,13 @@ struct ObjectStore::Transaction {
 StoreContents ObjectStore::open_store(bool is_damaged) {
   is_damaged ? disk_->reset_store() : disk_->open_store();
   const std::optional<std::string> version = disk_->read_value(kVersionKey);
-  has_current_version_ = version == kStoreVersion;
+  has_current_version_ = version == kStoreVersion || version == kChunkFileStoreVersion;
   if (version && version != "1" && !has_current_version_) {
     throw Error(
         ErrorCode::kInvalidInput,
         fmt::format("the store has format version {}, but this build reads versions 1 to {}; "
                     "use the Heddle version that wrote it",
-                    *version, kStoreVersion));
+                    *version, kChunkFileStoreVersion));
   }
   runs_.clear();
   last_sequence_ = 0;

@@ -65,9 +65,10 @@ class ObjectStore {
   // With `is_damaged`, starts a new store that has the intact objects of the current one.
   StoreContents open_store(bool is_damaged);
 
-  // Throws kCorruptData unless each run's object count and digest, and each block's reference
-  // count, match the keys of the stored objects.
-  void verify_totals();
+  // Throws kCorruptData unless each block's reference count, and the object count and digest of
+  // the latest runs with up to `max_chunk_count` chunks in all, match the keys of the stored objects.
+  // The scrub checks the other runs first.
+  void verify_totals(uint64_t max_chunk_count = 250'000);
 
   // Applies validated writes in order, with one sync.
   CommitResult commit_writes(const std::vector<StoreWrite>& writes);
@@ -104,6 +105,9 @@ class ObjectStore {
 
   std::optional<std::string> read_chunk(const std::string& run_id, const ObjectId& id) const;
   std::string read_summary(const std::string& run_id, const ObjectId& id) const;
+  void verify_run_totals(const v1::StoredRunState& run) const;
+  // Returns the next cursor, or "" after the last run.
+  std::string scrub_run_totals(const std::string& cursor) const;
   void salvage_objects(DiskReader& damaged);
   WriteStatus add_object(const StoreWrite& write, Transaction& transaction);
   void delete_run(const std::string& run_id, Transaction& transaction);

@@ -19,9 +19,11 @@
 #include "base/disk_watchdog.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "storage/ledger/chunk_files.h"
 #include "storage/ledger/disk.h"
 #include "storage/ledger/incremental_compaction.h"
 #include "storage/ledger/open_action.h"
+#include "storage/ledger/store_keys.h"
 #include "storage/ledger/table_salvage.h"
 #include "storage/ledger/unverified_store.h"
 #include "storage/ledger/write_sequence.h"
@@ -130,7 +132,10 @@ class RocksDbDisk final : public Disk {
       salvage_tables(
           {damaged_path, path_.string() + ".logs", make_database_options(),
            [&](const rocksdb::Status& status) { damaged.check_status(status, "salvage"); }},
-          salvage);
+          [&](DiskReader& part) {
+            SalvagedChunkReader reader(part, damaged_path);
+            salvage(reader);
+          });
       std::filesystem::remove_all(get_salvaged_path());
       std::filesystem::rename(damaged_path, get_salvaged_path());
     }
@@ -139,7 +144,8 @@ class RocksDbDisk final : public Disk {
   std::optional<std::string> read_value(const std::string& key) override {
     const auto lock = begin_access();
     std::string value;
-    const rocksdb::Status status = database_->Get({}, key, &value);
+    rocksdb::Status status = database_->Get({}, key, &value);
+    if (status.ok() && is_chunk_position(key, value)) status = load_chunk_value(*database_, key, value);
     if (status.IsNotFound()) return std::nullopt;
     check_status(status, "read");
     return value;
@@ -156,24 +162,27 @@ class RocksDbDisk final : public Disk {
     // a file, and omits the rest of that level with an OK status.
     options.ignore_range_deletions = true;
     const std::unique_ptr<rocksdb::Iterator> entry(database_->NewIterator(options));
-    entry->Seek(begin_key);
-    while (entry->Valid() && visit(entry->key().ToStringView(), entry->value().ToStringView())) {
-      entry->Next();
+    std::string chunk_value;
+    for (entry->Seek(begin_key); entry->Valid(); entry->Next()) {
+      const std::string_view key = entry->key().ToStringView();
+      std::string_view value = entry->value().ToStringView();
+      if (is_chunk_position(key, value)) {
+        const rocksdb::Status status = load_chunk_value(*database_, key, chunk_value.assign(value));
+        if (status.IsNotFound()) continue;
+        check_status(status, "scan");
+        value = chunk_value;
+      }
+      if (!visit(key, value)) break;
     }
     check_status(entry->status(), "scan");
   }
 
   void write_batch(const std::vector<DiskMutation>& mutations) override {
     rocksdb::WriteBatch batch;
-    for (const auto& [kind, key, value] : mutations) {
-      check_status(kind == DiskMutation::Kind::kPut      ? batch.Put(key, value)
-                   : kind == DiskMutation::Kind::kDelete ? batch.Delete(key)
-                                                         : batch.DeleteRange(key, value),
-                   "write");
-    }
     const auto lock = begin_access();
-    check_status(write_status_.ok() ? sequence_.write_batch(*database_, batch) : write_status_,
-                 "write");
+    check_status(write_status_, "write");
+    check_status(build_write_batch(*database_, mutations, /*uses_files=*/!is_only_copy_, batch), "write");
+    check_status(sequence_.write_batch(*database_, batch), "write");
   }
 
   void sync_writes() override {
@@ -189,6 +198,7 @@ class RocksDbDisk final : public Disk {
       const rocksdb::Slice begin(begin_key);
       const rocksdb::Slice end(end_key);
       check_status(write_status_, "compact");
+      if (const RunKey key = parse_run_key(begin_key); key.tag != 0) remove_chunk_file(path_, key.run_id);
       check_status(rocksdb::DeleteFilesInRange(database_.get(), database_->DefaultColumnFamily(),
                                                &begin, &end, /*include_end=*/false),
                    "compact");
@@ -230,23 +240,17 @@ class RocksDbDisk final : public Disk {
     flush_buffers();
   }
 
-  uint64_t get_used_bytes() override {
-    std::vector<rocksdb::Env::FileAttributes> files;
-    check_status(rocksdb::Env::Default()->GetChildrenFileAttributes(path_, &files), "measure");
-    uint64_t byte_count = 0;
-    for (const auto& file : files) byte_count += file.size_bytes;
-    return byte_count;
-  }
+  uint64_t get_used_bytes() override { return sum_file_sizes([](std::string_view) { return true; }); }
 
   uint64_t get_live_bytes() override {
     // In this order, a concurrent flush is not counted twice.
-    const uint64_t table_bytes = get_property(rocksdb::DB::Properties::kLiveSstFilesSize);
-    return table_bytes + get_property(rocksdb::DB::Properties::kCurSizeAllMemTables);
+    const uint64_t file_bytes = get_live_file_bytes();
+    return file_bytes + get_property(rocksdb::DB::Properties::kCurSizeAllMemTables);
   }
 
   void flush_excess_buffers(uint64_t max_live_bytes) override {
     if (get_live_bytes() <= max_live_bytes ||
-        get_property(rocksdb::DB::Properties::kLiveSstFilesSize) > max_live_bytes) {
+        get_live_file_bytes() > max_live_bytes) {
       return;
     }
     const auto lock = begin_access();
@@ -298,6 +302,18 @@ class RocksDbDisk final : public Disk {
     return value;
   }
 
+  uint64_t sum_file_sizes(bool (*is_selected)(std::string_view file_name)) {
+    std::vector<rocksdb::Env::FileAttributes> files;
+    check_status(rocksdb::Env::Default()->GetChildrenFileAttributes(path_, &files), "measure");
+    uint64_t byte_count = 0;
+    for (const auto& file : files) byte_count += is_selected(file.name) ? file.size_bytes : 0;
+    return byte_count;
+  }
+
+  uint64_t get_live_file_bytes() {
+    return get_property(rocksdb::DB::Properties::kLiveSstFilesSize) + sum_file_sizes(is_chunk_file_name);
+  }
+
   uint64_t get_reserve_bytes() const {
     return std::min<uint64_t>(kMaxReserveBytes, std::filesystem::space(path_).capacity / 8);
   }
@@ -346,6 +362,7 @@ class RocksDbDisk final : public Disk {
                              open_read_only_database(make_database_options(), reader).ok()};
     if (!store.has_damaged_log) {
       check_status(status, "open");
+      check_status(check_chunk_files(*reader), "open");
       store.may_lack_writes = sequence_.may_lack_unnumbered_writes();
     }
     if (!store.may_lack_writes) return choose_open_action(store);

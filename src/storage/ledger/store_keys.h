@@ -1,6 +1,8 @@
 // The keys of one run's data in an ObjectStore: "d", the run ID, "/", a tag and a suffix.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <string>
 #include <string_view>
@@ -9,11 +11,22 @@
 
 namespace heddle {
 
+inline constexpr char kVersionKey[] = "v";
+// Version 2 can hold all that version 1 can, so the first commit only replaces the number.
+inline constexpr char kStoreVersion[] = "2";
+// A store gets this version with its first chunk file, so that earlier releases refuse it.
+inline constexpr char kChunkFileStoreVersion[] = "3";
+
 inline constexpr char kReferenceTag = 'a';
 inline constexpr char kChunkTag = 'c';
 inline constexpr char kChunkMarkerTag = 'e';
+inline constexpr char kChunkFileSizeTag = 'f';
 inline constexpr char kLogTag = 'l';
 inline constexpr char kEndTag = '~';
+
+inline constexpr size_t kSequenceLength = 16;
+
+inline std::string format_sequence(uint64_t sequence) { return fmt::format("{:016x}", sequence); }
 
 inline std::string make_run_key(const std::string& run_id, char tag, std::string_view suffix = {}) {
   return ("d" + run_id + "/" + tag).append(suffix);

@@ -9,6 +9,7 @@
 
 #include "base/file.h"
 #include "base/hash.h"
+#include "base/task_scope.h"
 #include "storage/ledger/object_store.h"
 #include "support/chunk_fixtures.h"
 
@@ -44,10 +45,32 @@ StoreWrite make_random_block_write(const std::string& run_id, uint32_t seed) {
   return write;
 }
 
-std::set<std::filesystem::path> list_table_files(const TemporaryDirectory& directory) {
+// The chunk has over 10,000 bytes.
+StoreWrite make_random_chunk_write(const std::string& run_id, uint32_t seed) {
+  StoreWrite write = make_random_block_write(run_id, seed);
+  const Record record{.findings = {{Outcome::kCrash, "a.c:1", write.object->content().substr(0, 10'000)}}};
+  write.object->set_kind(static_cast<uint32_t>(ObjectKind::kChunk));
+  write.object->set_content(build_chunk({record}, {run_id}));
+  write.object->set_id(compute_content_hash(write.object->content()));
+  return write;
+}
+
+bool has_chunk(const ObjectStore& store, const StoreWrite& write) {
+  v1::GetObjectsRequest request;
+  request.set_run_id(write.run_id);
+  request.add_ids(write.object->id());
+  return store.read_objects(request).objects_size() == 1;
+}
+
+std::optional<ErrorCode> find_error_code(const std::function<void()>& operation) {
+  const Result<> result = capture_result(operation);
+  return result.is_ok() ? std::nullopt : std::optional(result.get_error().get_code());
+}
+
+std::set<std::filesystem::path> list_files(const TemporaryDirectory& directory, std::string_view extension) {
   std::set<std::filesystem::path> paths;
   for (const auto& file : std::filesystem::directory_iterator(directory.get_path() / "store")) {
-    if (file.path().extension() == ".sst") paths.insert(file.path());
+    if (file.path().extension() == extension) paths.insert(file.path());
   }
   return paths;
 }
@@ -68,9 +91,9 @@ TEST(RocksDbDiskTest, RewritesTheBlocksOnlyAfterEnoughOfThemAreFreed) {
     store.open_store(false);
     store.verify_totals();
   };
-  const std::set<std::filesystem::path> paths = list_table_files(directory);
+  const std::set<std::filesystem::path> paths = list_files(directory, ".sst");
   delete_run("run0");
-  EXPECT_TRUE(std::ranges::includes(list_table_files(directory), paths));
+  EXPECT_TRUE(std::ranges::includes(list_files(directory, ".sst"), paths));
   EXPECT_LT(store.get_usage().live_bytes, 7'900'000U);
   delete_run("run1");
   delete_run("run2");
@@ -203,39 +226,88 @@ TEST(RocksDbDiskTest, ScanReportsDamageInTheFirstBlockOfALaterFile) {
   }
 }
 
-TEST(RocksDbDiskTest, SalvageLosesOnlyTheDamagedBlocksOfATable) {
+// The only copy has its chunks in table files, and a replica in chunk files.
+TEST(RocksDbDiskTest, SalvageLosesOnlyTheDamagedChunks) {
   constexpr size_t kChunkCount = 9;
-  const TemporaryDirectory directory;
-  ObjectStore store(make_rocksdb_disk(directory.get_path()));
-  store.open_store(false);
-  std::vector<StoreWrite> writes;
-  for (uint32_t index = 0; index < kChunkCount; ++index) {
-    StoreWrite& write =
-        writes.emplace_back(make_random_block_write("run" + std::to_string(index / 3), index));
-    const Record record{
-        .findings = {{Outcome::kCrash, "a.c:1", write.object->content().substr(0, 10'000)}}};
-    write.object->set_kind(static_cast<uint32_t>(ObjectKind::kChunk));
-    write.object->set_content(build_chunk({record}, {write.run_id}));
-    write.object->set_id(compute_content_hash(write.object->content()));
-  }
-  store.commit_writes(writes);
-  store.open_store(false);
-  const std::set<size_t> damaged_indexes{0, 4};
-  for (const auto& file : std::filesystem::directory_iterator(directory.get_path() / "store")) {
-    if (file.path().extension() != ".sst") continue;
-    std::string bytes = read_file(file.path());
-    for (const size_t index : damaged_indexes) {
-      bytes.at(bytes.find(writes[index].object->content().substr(5'000, 16))) ^= 1;
+  for (const bool is_only_copy : {true, false}) {
+    const TemporaryDirectory directory;
+    ObjectStore store(make_rocksdb_disk(directory.get_path(), is_only_copy));
+    store.open_store(false);
+    std::vector<StoreWrite> writes;
+    for (uint32_t index = 0; index < kChunkCount; ++index) {
+      writes.push_back(make_random_chunk_write("run" + std::to_string(index / 3), index));
     }
-    write_file_atomically(file.path(), bytes);
+    store.commit_writes(writes);
+    store.open_store(false);
+    const std::set<size_t> damaged_indexes{0, 4};
+    for (const std::filesystem::path& path : list_files(directory, is_only_copy ? ".sst" : ".chunks")) {
+      std::string bytes = read_file(path);
+      for (const size_t index : damaged_indexes) {
+        const size_t offset = bytes.find(writes[index].object->content().substr(5'000, 16));
+        if (offset != std::string::npos) bytes[offset] ^= 1;
+      }
+      write_file_atomically(path, bytes);
+    }
+    EXPECT_EQ(find_error_code([&] { store.scrub_objects(""); }), ErrorCode::kCorruptData);
+    store.open_store(true);
+    for (size_t index = 0; index < kChunkCount; ++index) {
+      EXPECT_NE(has_chunk(store, writes[index]), damaged_indexes.contains(index)) << index;
+    }
   }
-  store.open_store(true);
-  for (size_t index = 0; index < kChunkCount; ++index) {
-    EXPECT_NE(
-        store.has_object(writes[index].run_id, ObjectKind::kChunk, writes[index].object->id()),
-        damaged_indexes.contains(index))
-        << index;
+}
+
+TEST(ChunkFileTest, ChunksAreWrittenOnceAndFreedWithTheirRun) {
+  const TemporaryDirectory directory;
+  const std::shared_ptr<Disk> disk = make_rocksdb_disk(directory.get_path());
+  ObjectStore store(disk);
+  store.open_store(false);
+  const StoreWrite kept_write = make_random_chunk_write("kept", 0);
+  for (uint32_t seed = 1; seed <= 50; ++seed) store.commit_writes({make_random_chunk_write("deleted", seed), kept_write});
+  EXPECT_GT(store.get_usage().live_bytes, 500'000U);
+  EXPECT_LT(std::filesystem::file_size(*list_files(directory, ".log").rbegin()), 50'000U);
+  EXPECT_EQ(disk->read_value("v"), "3");
+
+  store.commit_writes({{.run_id = "deleted"}});
+  store.compact_deleted_runs();
+  EXPECT_EQ(list_files(directory, ".chunks").size(), 1U);
+  EXPECT_EQ(store.scrub_objects(""), "");
+  store.open_store(false);
+  EXPECT_TRUE(has_chunk(store, kept_write));
+}
+
+TEST(ChunkFileTest, UnrecordedBytesAreOverwrittenAndMissingOnesAreDamage) {
+  for (const bool removes_file : {false, true}) {
+    const TemporaryDirectory directory;
+    ObjectStore store(make_rocksdb_disk(directory.get_path()));
+    store.open_store(false);
+    const std::vector writes{make_random_chunk_write("run", 0), make_random_chunk_write("run", 1)};
+    store.commit_writes({writes[0]});
+    const std::filesystem::path path = *list_files(directory, ".chunks").begin();
+    write_file_atomically(path, read_file(path) + "the start of an interrupted write");
+    store.open_store(false);
+    store.commit_writes({writes[1]});
+    EXPECT_TRUE(has_chunk(store, writes[0]) && has_chunk(store, writes[1]));
+
+    std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
+    if (removes_file) std::filesystem::remove(path);
+    EXPECT_EQ(find_error_code([&] { store.open_store(false); }), ErrorCode::kCorruptData);
+    store.open_store(true);
+    EXPECT_EQ(has_chunk(store, writes[0]), !removes_file);
+    EXPECT_FALSE(has_chunk(store, writes[1]));
   }
+}
+
+TEST(RocksDbDiskTest, ScrubChecksTheTotalsThatAStartSkips) {
+  const TemporaryDirectory directory;
+  const std::shared_ptr<Disk> disk = make_rocksdb_disk(directory.get_path());
+  ObjectStore store(disk);
+  store.open_store(false);
+  const StoreWrite old_write = make_random_chunk_write("old", 0);
+  store.commit_writes({old_write, make_random_chunk_write("new", 1)});
+  disk->write_batch({{DiskMutation::Kind::kDelete, "dold/e" + old_write.object->id()}});
+  EXPECT_EQ(find_error_code([&] { store.verify_totals(1); }), std::nullopt);
+  EXPECT_EQ(find_error_code([&] { store.verify_totals(2); }), ErrorCode::kCorruptData);
+  EXPECT_EQ(find_error_code([&] { store.scrub_objects(""); }), ErrorCode::kCorruptData);
 }
 
 TEST(RocksDbDiskTest, DetectsDamagedFilesAndSalvagesTheOthers) {
