@@ -32,8 +32,8 @@ class Coordinator::Service {
         stall_monitor_(ledger_, membership_, workers_, runs_),
         storage_manager_(transport, {options_, ledger_, catalog_, membership_, runs_}),
         run_service_(loop, transport,
-                     {ledger_, catalog_, runs_, scheduler_, stall_monitor_, housekeeper_,
-                      options_.check_storage}) {
+                     {ledger_, catalog_, runs_, scheduler_, stall_monitor_, storage_manager_,
+                      housekeeper_, options_.check_storage}) {
     serve_control_method(transport, kHeartbeatMethod,
                          std::bind_front(&Service::handle_heartbeat, this));
     serve_control_method(transport, kGetNodesMethod, std::bind_front(&Service::get_nodes, this));

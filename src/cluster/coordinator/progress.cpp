@@ -1,6 +1,10 @@
 #include "cluster/coordinator/progress.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+
+#include "base/text.h"
 
 namespace heddle {
 namespace {
@@ -34,9 +38,31 @@ std::optional<TreeLimits> suggest_limits(const ProgramState& program, const Tree
   return fitting == limits ? std::nullopt : fitting;
 }
 
+// Small chunks take more bytes per record, so the first ones would overstate the need.
+double estimate_record_bytes(const ProgramResult& program) {
+  constexpr double kUsualRecordBytes = 12;
+  constexpr uint64_t kMinMeasuredRecordCount = 100'000;
+  const uint64_t record_count = program.schedule_count + program.sample_count;
+  return record_count < kMinMeasuredRecordCount
+             ? kUsualRecordBytes
+             : static_cast<double>(program.statistics.stored_bytes) /
+                   static_cast<double>(record_count);
+}
+
+std::string describe_storage_shortage(double needed_bytes, uint64_t available_bytes,
+                                      bool has_deadline) {
+  if (needed_bytes <= static_cast<double>(available_bytes)) return "";
+  return fmt::format(
+      "its remaining results need about {} MiB {}, but storage has {} MiB available; delete runs, "
+      "add space or a storage group, or lower its limits",
+      format_count(saturate_estimate(needed_bytes / (1 << 20)) + 1),
+      has_deadline ? "by its deadline" : "within a day", format_count(available_bytes >> 20));
+}
+
 }  // namespace
 
-RunProgress estimate_progress(const ActiveRun& run, double slot_count) {
+RunProgress estimate_progress(const ActiveRun& run, const RunResult& result, double slot_count,
+                              std::optional<uint64_t> available_bytes) {
   const std::vector<ProgramState>& programs = run.get_programs();
   RunProgress progress{.schedules_per_second = compute_recent_rate(run.get_info().throughput)};
   std::vector<double> remaining_core_ms(programs.size());
@@ -76,14 +102,30 @@ RunProgress estimate_progress(const ActiveRun& run, double slot_count) {
   const std::vector<double> shares_core_ms = allocate_core_time(
       remaining_core_ms,
       slot_count * static_cast<double>(run.get_time_left_ms().value_or(kDefaultFinishHorizonMs)));
+  double needed_bytes = 0;
   for (size_t index = 0; index < programs.size(); ++index) {
     // A prediction from the root alone is too coarse for a warning.
     const std::optional<TreeEstimate>& tree = programs[index].get_tree_estimate();
     const bool is_reliable = (tree && tree->executed_count > 0) || run.get_info().options.sample;
+    if (is_reliable && remaining_core_ms[index] > 0) {
+      double record_count =
+          static_cast<double>(progress.programs[index].estimated_schedule_count.value_or(0)) -
+          static_cast<double>(programs[index].get_stored_count());
+      if (remaining_core_ms[index] > shares_core_ms[index] &&
+          programs[index].schedule_time_ms > 0) {
+        record_count =
+            std::min(record_count, shares_core_ms[index] / programs[index].schedule_time_ms);
+      }
+      needed_bytes += std::max(0.0, record_count) * estimate_record_bytes(result.programs[index]);
+    }
     if (remaining_core_ms[index] <= shares_core_ms[index] || !is_reliable) continue;
     progress.programs[index].is_oversized = true;
     progress.programs[index].fitting_limits =
         suggest_limits(programs[index], programs[index].get_limits(), shares_core_ms[index]);
+  }
+  if (available_bytes) {
+    progress.storage_warning = describe_storage_shortage(needed_bytes, *available_bytes,
+                                                         run.get_time_left_ms().has_value());
   }
   return progress;
 }

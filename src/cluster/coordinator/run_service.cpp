@@ -334,7 +334,9 @@ void RunService::answer_running_query(uint64_t query_id) {
           query_id,
           stall_cause.empty() ? error : Error(error.get_code(), stall_cause + "; " + error.what()));
     }
-    RunProgress progress = estimate_progress(run, context_.scheduler.get_fair_slot_count(run));
+    RunProgress progress =
+        estimate_progress(run, result.get_value(), context_.scheduler.get_fair_slot_count(run),
+                          context_.storage_manager.get_available_bytes());
     progress.cluster_slot_count = context_.scheduler.get_slot_count();
     if (!stall_cause.empty()) progress.mark_stalled(stall_cause);
     v1::GetRunResponse response = make_run_response(run.get_info());

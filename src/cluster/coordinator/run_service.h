@@ -4,6 +4,7 @@
 #include "cluster/coordinator/housekeeper.h"
 #include "cluster/coordinator/scheduler.h"
 #include "cluster/coordinator/stall_monitor.h"
+#include "cluster/coordinator/storage_manager.h"
 
 namespace heddle {
 
@@ -13,6 +14,7 @@ struct RunServiceContext {
   const ActiveRunMap& runs;
   const Scheduler& scheduler;
   const StallMonitor& stall_monitor;
+  const StorageManager& storage_manager;
   Housekeeper& housekeeper;
   EventLoop::Task check_storage;  // As in CoordinatorOptions.
 };

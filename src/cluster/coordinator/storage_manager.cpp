@@ -12,6 +12,7 @@ namespace heddle {
 namespace {
 
 constexpr int64_t kGroupManagementIntervalMs = 500;
+constexpr int64_t kSpaceMeasurementIntervalMs = 5'000;
 
 Error make_group_error(uint32_t number, const std::string& cause) {
   return {ErrorCode::kInvalidInput, fmt::format("storage group {} {}", number, cause)};
@@ -148,9 +149,24 @@ void StorageManager::drain_group(const Caller& caller, const v1::DrainStorageGro
 
 void StorageManager::manage_groups_periodically() {
   scope_.post_task(kGroupManagementIntervalMs, [this] { manage_groups_periodically(); });
+  measure_space();
   if (!context_.membership.is_leader()) return;
   extend_runs();
   advance_drain();
+}
+
+void StorageManager::measure_space() {
+  if (scope_.get_time_ms() < next_measurement_time_ms_) return;
+  if (context_.runs.empty()) return available_bytes_.reset();
+  next_measurement_time_ms_ = scope_.get_time_ms() + kSpaceMeasurementIntervalMs;
+  const auto on_status = [this](Result<std::vector<StorageStatus>> status) {
+    const std::vector<StorageStatus>& nodes = status.get_value();
+    const bool are_groups_up =
+        select_groups(nodes, GroupState::kActive, &StorageStatus::is_serving) ==
+        select_groups(nodes, GroupState::kActive, [](const StorageStatus&) { return true; });
+    available_bytes_ = are_groups_up ? std::optional(sum_available_bytes(nodes)) : std::nullopt;
+  };
+  context_.ledger.get_storage_status(scope_.bind_callback(on_status), {.omits_runs = true});
 }
 
 void StorageManager::extend_runs() {

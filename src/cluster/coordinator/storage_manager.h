@@ -20,6 +20,10 @@ class StorageManager {
  public:
   StorageManager(Transport& transport, StorageManagerContext context);
 
+  // As sum_available_bytes, a few seconds ago. It is unknown without a running run, or while a
+  // group is down.
+  std::optional<uint64_t> get_available_bytes() const { return available_bytes_; }
+
   // Call it after a catalog change.
   void update_placement();
   // Returns a callback that adds the placement to a response if the worker of `request` lacks it.
@@ -34,6 +38,7 @@ class StorageManager {
                    const Callback<v1::ChangeOutcome>& respond);
 
   void manage_groups_periodically();
+  void measure_space();
   void extend_runs();
   void add_groups(const ActiveRun& run, const GroupNumbers& writable_numbers,
                   const Callback<>& on_done);
@@ -43,6 +48,8 @@ class StorageManager {
   StorageManagerContext context_;
   std::string placement_;          // Encoded.
   uint64_t placement_digest_ = 0;  // 0 while the cluster has one group.
+  std::optional<uint64_t> available_bytes_;
+  int64_t next_measurement_time_ms_ = 0;
   bool is_extending_runs_ = false;
   std::optional<GroupDrain> drain_;
   bool is_drain_running_ = false;

@@ -36,6 +36,8 @@ struct RunProgress {
   std::optional<int64_t> remaining_ms;
   bool reaches_deadline = false;  // The work will probably not be finished by then.
   std::string stall_cause;  // Why the run makes no progress, as a lowercase clause; else empty.
+  // If its estimated results exceed the free space, a lowercase clause that says so; else empty.
+  std::string storage_warning;
 
   // A stalled run has neither a rate nor an estimated finish.
   void mark_stalled(std::string cause) {
@@ -47,7 +49,7 @@ struct RunProgress {
 
   void visit_fields(auto& visit) {
     visit(programs, cluster_slot_count, schedules_per_second, remaining_ms, reaches_deadline,
-          stall_cause);
+          stall_cause, storage_warning);
   }
 };
 

@@ -107,6 +107,10 @@ void ProgressDisplay::show_report(const RunReport& report) {
   for (size_t index = 0; index < report.run.programs.size(); ++index) {
     show_new_notices(report, index);
   }
+  if (!report.progress.storage_warning.empty() &&
+      !std::exchange(has_shown_storage_warning_, true)) {
+    show_notice("the run will probably not fit the disks: " + report.progress.storage_warning);
+  }
   const std::string line = format_progress(report);
   const int64_t elapsed_ms = loop_.get_monotonic_time_ms() - start_time_ms_;
   // Each stall gets one permanent line with its whole cause.

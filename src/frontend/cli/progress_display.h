@@ -29,6 +29,7 @@ class ProgressDisplay {
   int64_t next_line_elapsed_ms_ = 2'000;
   bool is_bar_visible_ = false;
   bool is_stalled_ = false;
+  bool has_shown_storage_warning_ = false;
   std::set<std::string> announced_bugs_;
   std::set<std::string> oversized_names_;
 };

@@ -218,6 +218,9 @@ std::vector<std::string> list_status_notes(const RunReport& report) {
   }
   const std::string_view stop_reason = get_stop_reason_name(run);
   if (!stop_reason.empty()) notes.push_back(fmt::format("Stop reason: {}.", stop_reason));
+  if (!progress.storage_warning.empty()) {
+    notes.push_back("The run will probably not fit the disks: " + progress.storage_warning + ".");
+  }
   if (!progress.stall_cause.empty()) {
     notes.push_back("The run is stalled: " + progress.stall_cause + ".");
   } else if (run.phase == RunPhase::kExploring) {

@@ -156,6 +156,8 @@ Json build_run_statistics(const RunReport& report) {
     json["schedules_per_second"] = report.progress.schedules_per_second;
     json["estimated_remaining_seconds"] = convert_to_seconds(report.progress.remaining_ms);
     json["reaches_deadline"] = report.progress.reaches_deadline;
+    json["storage_warning"] =
+        report.progress.storage_warning.empty() ? Json() : Json(report.progress.storage_warning);
     json["stall_cause"] =
         report.progress.stall_cause.empty() ? Json() : Json(report.progress.stall_cause);
   }

@@ -31,15 +31,18 @@ rocksdb::Status check_chunk_files(rocksdb::DB& database);
 void remove_chunk_file(const std::filesystem::path& store_path, const std::string& run_id);
 bool is_chunk_file_name(std::string_view file_name);
 
-// Resolves the positions in a part of the damaged store at `store_path`. A chunk that cannot be read
-// has an empty value.
+// Resolves the positions in a part of the damaged store at `store_path`. A chunk that cannot be
+// read has an empty value.
 class SalvagedChunkReader final : public DiskReader {
  public:
   SalvagedChunkReader(DiskReader& part, std::filesystem::path store_path)
       : part_(part), store_path_(std::move(store_path)) {}
 
-  std::optional<std::string> read_value(const std::string& key) override { return part_.read_value(key); }
-  void scan_range(const std::string& begin_key, const std::string& end_key, const ScanVisitor& visit) override;
+  std::optional<std::string> read_value(const std::string& key) override {
+    return part_.read_value(key);
+  }
+  void scan_range(const std::string& begin_key, const std::string& end_key,
+                  const ScanVisitor& visit) override;
 
  private:
   DiskReader& part_;

@@ -55,7 +55,8 @@ class Disk : public DiskReader {
   virtual void write_batch(const std::vector<DiskMutation>& mutations) = 0;
   virtual void sync_writes() = 0;
 
-  // Deletes the keys of a range, which must be all keys of a run if it starts at one, and releases the part of their space that needs no rewriting.
+  // Deletes the keys of a range, which must be all keys of a run if it starts at one, and releases
+  // the part of their space that needs no rewriting.
   virtual void discard_range(const std::string& begin_key, const std::string& end_key) = 0;
   // Releases the space of the deleted keys in a range.
   virtual void compact_range(const std::string& begin_key, const std::string& end_key) = 0;

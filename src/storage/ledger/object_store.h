@@ -66,8 +66,8 @@ class ObjectStore {
   StoreContents open_store(bool is_damaged);
 
   // Throws kCorruptData unless each block's reference count, and the object count and digest of
-  // the latest runs with up to `max_chunk_count` chunks in all, match the keys of the stored objects.
-  // The scrub checks the other runs first.
+  // the latest runs with up to `max_chunk_count` chunks in all, match the keys of the stored
+  // objects. The scrub checks the other runs first.
   void verify_totals(uint64_t max_chunk_count = 250'000);
 
   // Applies validated writes in order, with one sync.

@@ -145,7 +145,8 @@ class RocksDbDisk final : public Disk {
     const auto lock = begin_access();
     std::string value;
     rocksdb::Status status = database_->Get({}, key, &value);
-    if (status.ok() && is_chunk_position(key, value)) status = load_chunk_value(*database_, key, value);
+    if (status.ok() && is_chunk_position(key, value))
+      status = load_chunk_value(*database_, key, value);
     if (status.IsNotFound()) return std::nullopt;
     check_status(status, "read");
     return value;
@@ -181,7 +182,8 @@ class RocksDbDisk final : public Disk {
     rocksdb::WriteBatch batch;
     const auto lock = begin_access();
     check_status(write_status_, "write");
-    check_status(build_write_batch(*database_, mutations, /*uses_files=*/!is_only_copy_, batch), "write");
+    check_status(build_write_batch(*database_, mutations, /*uses_files=*/!is_only_copy_, batch),
+                 "write");
     check_status(sequence_.write_batch(*database_, batch), "write");
   }
 
@@ -198,7 +200,8 @@ class RocksDbDisk final : public Disk {
       const rocksdb::Slice begin(begin_key);
       const rocksdb::Slice end(end_key);
       check_status(write_status_, "compact");
-      if (const RunKey key = parse_run_key(begin_key); key.tag != 0) remove_chunk_file(path_, key.run_id);
+      if (const RunKey key = parse_run_key(begin_key); key.tag != 0)
+        remove_chunk_file(path_, key.run_id);
       check_status(rocksdb::DeleteFilesInRange(database_.get(), database_->DefaultColumnFamily(),
                                                &begin, &end, /*include_end=*/false),
                    "compact");
@@ -240,7 +243,9 @@ class RocksDbDisk final : public Disk {
     flush_buffers();
   }
 
-  uint64_t get_used_bytes() override { return sum_file_sizes([](std::string_view) { return true; }); }
+  uint64_t get_used_bytes() override {
+    return sum_file_sizes([](std::string_view) { return true; });
+  }
 
   uint64_t get_live_bytes() override {
     // In this order, a concurrent flush is not counted twice.
@@ -249,8 +254,7 @@ class RocksDbDisk final : public Disk {
   }
 
   void flush_excess_buffers(uint64_t max_live_bytes) override {
-    if (get_live_bytes() <= max_live_bytes ||
-        get_live_file_bytes() > max_live_bytes) {
+    if (get_live_bytes() <= max_live_bytes || get_live_file_bytes() > max_live_bytes) {
       return;
     }
     const auto lock = begin_access();
@@ -311,7 +315,8 @@ class RocksDbDisk final : public Disk {
   }
 
   uint64_t get_live_file_bytes() {
-    return get_property(rocksdb::DB::Properties::kLiveSstFilesSize) + sum_file_sizes(is_chunk_file_name);
+    return get_property(rocksdb::DB::Properties::kLiveSstFilesSize) +
+           sum_file_sizes(is_chunk_file_name);
   }
 
   uint64_t get_reserve_bytes() const {

@@ -22,12 +22,13 @@ void ObjectStore::verify_run_totals(const v1::StoredRunState& run) const {
   uint64_t digest = 0;
   for (const char tag : {kReferenceTag, kChunkMarkerTag}) {
     const std::string begin_key = make_run_key(run.run_id(), tag);
-    disk_->scan_range(begin_key, begin_key + kEndTag, [&](std::string_view key, std::string_view value) {
-      if (value.substr(0, kSequenceLength) > last_sequence) return true;
-      ++object_count;
-      digest += get_object_digest(get_key_object_id(key));
-      return true;
-    });
+    disk_->scan_range(begin_key, begin_key + kEndTag,
+                      [&](std::string_view key, std::string_view value) {
+                        if (value.substr(0, kSequenceLength) > last_sequence) return true;
+                        ++object_count;
+                        digest += get_object_digest(get_key_object_id(key));
+                        return true;
+                      });
   }
   if (object_count == run.object_count() && digest == run.digest()) return;
   const std::string state = disk_->read_value("r" + run.run_id()).value_or("");
@@ -87,18 +88,19 @@ std::string ObjectStore::scrub_objects(const std::string& cursor) const {
   if (!next_cursor.empty()) return next_cursor;
   size_t byte_count = 0;
   std::vector<ObjectId> referenced_ids;
-  disk_->scan_range(checks_totals ? "" : cursor, "r", [&](std::string_view key, std::string_view value) {
-    if (byte_count >= kScrubBatchBytes || referenced_ids.size() == kMaxScrubBatchBlockCount) {
-      next_cursor = key;
-      return false;
-    }
-    byte_count += key.size() + value.size();
-    if (key.starts_with('b') || parse_run_key(key).tag == kChunkTag) {
-      decode_stored_object(get_key_object_id(key), value);
-    }
-    if (key.starts_with('n')) referenced_ids.push_back(get_key_object_id(key));
-    return true;
-  });
+  disk_->scan_range(
+      checks_totals ? "" : cursor, "r", [&](std::string_view key, std::string_view value) {
+        if (byte_count >= kScrubBatchBytes || referenced_ids.size() == kMaxScrubBatchBlockCount) {
+          next_cursor = key;
+          return false;
+        }
+        byte_count += key.size() + value.size();
+        if (key.starts_with('b') || parse_run_key(key).tag == kChunkTag) {
+          decode_stored_object(get_key_object_id(key), value);
+        }
+        if (key.starts_with('n')) referenced_ids.push_back(get_key_object_id(key));
+        return true;
+      });
   for (size_t block_bytes = 0; const ObjectId& id : referenced_ids) {
     if (block_bytes >= kScrubBatchBytes) return "n" + id;
     if (const std::optional<std::string> block = disk_->read_value("b" + id)) {

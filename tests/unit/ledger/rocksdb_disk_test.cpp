@@ -48,7 +48,8 @@ StoreWrite make_random_block_write(const std::string& run_id, uint32_t seed) {
 // The chunk has over 10,000 bytes.
 StoreWrite make_random_chunk_write(const std::string& run_id, uint32_t seed) {
   StoreWrite write = make_random_block_write(run_id, seed);
-  const Record record{.findings = {{Outcome::kCrash, "a.c:1", write.object->content().substr(0, 10'000)}}};
+  const Record record{
+      .findings = {{Outcome::kCrash, "a.c:1", write.object->content().substr(0, 10'000)}}};
   write.object->set_kind(static_cast<uint32_t>(ObjectKind::kChunk));
   write.object->set_content(build_chunk({record}, {run_id}));
   write.object->set_id(compute_content_hash(write.object->content()));
@@ -67,7 +68,8 @@ std::optional<ErrorCode> find_error_code(const std::function<void()>& operation)
   return result.is_ok() ? std::nullopt : std::optional(result.get_error().get_code());
 }
 
-std::set<std::filesystem::path> list_files(const TemporaryDirectory& directory, std::string_view extension) {
+std::set<std::filesystem::path> list_files(const TemporaryDirectory& directory,
+                                           std::string_view extension) {
   std::set<std::filesystem::path> paths;
   for (const auto& file : std::filesystem::directory_iterator(directory.get_path() / "store")) {
     if (file.path().extension() == extension) paths.insert(file.path());
@@ -240,7 +242,8 @@ TEST(RocksDbDiskTest, SalvageLosesOnlyTheDamagedChunks) {
     store.commit_writes(writes);
     store.open_store(false);
     const std::set<size_t> damaged_indexes{0, 4};
-    for (const std::filesystem::path& path : list_files(directory, is_only_copy ? ".sst" : ".chunks")) {
+    for (const std::filesystem::path& path :
+         list_files(directory, is_only_copy ? ".sst" : ".chunks")) {
       std::string bytes = read_file(path);
       for (const size_t index : damaged_indexes) {
         const size_t offset = bytes.find(writes[index].object->content().substr(5'000, 16));
@@ -248,7 +251,11 @@ TEST(RocksDbDiskTest, SalvageLosesOnlyTheDamagedChunks) {
       }
       write_file_atomically(path, bytes);
     }
-    EXPECT_EQ(find_error_code([&] { store.scrub_objects(""); }), ErrorCode::kCorruptData);
+    const auto scrub_store = [&] {
+      store.open_store(false);
+      store.scrub_objects("");
+    };
+    EXPECT_EQ(find_error_code(scrub_store), ErrorCode::kCorruptData);
     store.open_store(true);
     for (size_t index = 0; index < kChunkCount; ++index) {
       EXPECT_NE(has_chunk(store, writes[index]), damaged_indexes.contains(index)) << index;
@@ -262,7 +269,8 @@ TEST(ChunkFileTest, ChunksAreWrittenOnceAndFreedWithTheirRun) {
   ObjectStore store(disk);
   store.open_store(false);
   const StoreWrite kept_write = make_random_chunk_write("kept", 0);
-  for (uint32_t seed = 1; seed <= 50; ++seed) store.commit_writes({make_random_chunk_write("deleted", seed), kept_write});
+  for (uint32_t seed = 1; seed <= 50; ++seed)
+    store.commit_writes({make_random_chunk_write("deleted", seed), kept_write});
   EXPECT_GT(store.get_usage().live_bytes, 500'000U);
   EXPECT_LT(std::filesystem::file_size(*list_files(directory, ".log").rbegin()), 50'000U);
   EXPECT_EQ(disk->read_value("v"), "3");

@@ -136,6 +136,23 @@ TEST(StorageGroupTest, FullClusterTakesRunsOnceItHasAnotherGroup) {
   EXPECT_EQ(list_schedules(cluster, run_id), list_expected_schedules(kShortProgram));
 }
 
+TEST(StorageGroupTest, RunThatWillNotFitSaysSoUntilAGroupIsAdded) {
+  SimulatedCluster cluster(make_group_options(1));
+  for (const std::string& name : cluster.storage_names)
+    cluster.get_disk(name).set_capacity(20 << 20);
+  // Four cores run 400 schedules per second, which take 415 MB in a day and 3 MB in ten minutes.
+  const std::string short_id = cluster.submit_run({kOversizedProgram}, {.deadline_ms = 600'000});
+  const std::string endless_id = cluster.submit_run({{{.thread_count = 40}, {3}, 10'000}});
+  cluster.simulation.run_for(20'000);
+  EXPECT_EQ(cluster.get_status(short_id).progress.storage_warning, "");
+  const RunProgress progress = cluster.get_status(endless_id).progress;
+  EXPECT_THAT(progress.storage_warning, HasSubstr("MiB within a day, but storage has 19 MiB"));
+  EXPECT_EQ(progress.stall_cause, "");
+  cluster.add_storage_group();
+  cluster.simulation.run_for(10'000);
+  EXPECT_EQ(cluster.get_status(endless_id).progress.storage_warning, "");
+}
+
 TEST(StorageGroupTest, RunGoesOnWithoutAGroupButIsNotSealed) {
   SimulatedCluster cluster(make_group_options(2));
   const std::string run_id = cluster.submit_run({kLongProgram});
