@@ -3,7 +3,7 @@ target_link_libraries(load_generator PRIVATE
   heddle_cluster_config heddle_system_environment heddle_test_support heddle_worker)
 
 add_executable(codec_benchmark EXCLUDE_FROM_ALL codec_benchmark.cpp)
-target_link_libraries(codec_benchmark PRIVATE heddle_explorer heddle_test_support heddle_audit)
+target_link_libraries(codec_benchmark PRIVATE heddle_explorer heddle_test_support heddle_verifier)
 
 # The tests read its counters.
 add_executable(profile_executor profile_executor.cpp)

@@ -79,57 +79,57 @@ char* write_deviation_span(char* output, const SwitchPointSpan& span, uint64_t n
   return write_intervals(write_varint(output, 1), indexes);
 }
 
+// Storage nodes decode every span of every record. The sets are outside this class, so that all its
+// members can stay in registers.
 class SpanDecoder {
  public:
   SpanDecoder(std::string_view bytes, const Prefix& prefix)
-      : reader_(bytes), deviation_order_(prefix), next_step_(get_first_unforced_step(prefix)) {}
+      : reader_(bytes), next_step_(get_first_unforced_step(prefix)) {}
 
-  // Returns false at the end of the input.
-  bool read_span() {
-    if (reader_.empty()) return false;
-    const uint64_t head = reader_.read_varint();
-    if (head >> kStepCountShift == 0) {
-      read_deviation_span(head);
-    } else {
-      read_thread_span(head);
+  // Calls visit(span, alternative_count) for each span.
+  void visit_spans(const Prefix& prefix, auto visit) {
+    SpanOrderChecker deviation_order(prefix);
+    SwitchPointSpan threads;
+    int thread_count = 0;
+    while (!reader_.empty()) {
+      const uint64_t head = reader_.read_varint();
+      if (head >> kStepCountShift != 0) {
+        thread_count += read_thread_span(head, threads);
+        require_valid(thread_count > 0, "a span has no alternatives");
+        visit(threads, thread_count);
+        continue;
+      }
+      SwitchPointSpan deviations{.step_count = 1, .is_preemption = true};
+      const int index_count = read_deviation_span(head, deviations);
+      require_valid(next_step_ < UINT32_MAX &&
+                        next_step_ >= threads.first_step + threads.step_count &&
+                        deviation_order.add_span(deviations),
+                    "a span of deviations is invalid or out of order");
+      visit(deviations, index_count);
     }
-    return true;
   }
-
-  bool is_preemption() const { return current_->span.is_preemption; }
-  uint64_t get_child_count() const {
-    return uint64_t{current_->span.step_count} * current_->alternative_count;
-  }
-  const SwitchPointSpan& get_span() const { return current_->span; }
 
  private:
-  struct CountedSpan {
-    SwitchPointSpan span;
-    int alternative_count = 0;
-  };
-
-  void read_thread_span(uint64_t head) {
-    current_ = &threads_;
+  // The following return the change of the number of alternatives.
+  int read_thread_span(uint64_t head, SwitchPointSpan& span) {
     const uint64_t gap = (head & kGapBit) != 0 ? reader_.read_varint() : 0;
     const uint64_t first_step = next_step_ + gap;
     next_step_ = first_step + (head >> kStepCountShift);
     require_valid((gap | next_step_) <= UINT32_MAX && first_step >= min_thread_step_,
                   "a span has invalid steps");
-    threads_.span.first_step = first_step;
-    threads_.span.step_count = next_step_ - first_step;
-    threads_.span.is_preemption = (head & kPreemptionBit) != 0;
+    span.first_step = first_step;
+    span.step_count = next_step_ - first_step;
+    span.is_preemption = (head & kPreemptionBit) != 0;
 
     const uint64_t change = (head >> kChangeShift) & kIntervalChange;
-    if (change == kIntervalChange) {
-      read_intervals();
-    } else {
-      for (uint64_t count = change; count > 0; --count)
-        toggle_alternatives(reader_.read_varint() - 1, 1);
-    }
-    require_valid(threads_.alternative_count > 0, "a span has no alternatives");
+    if (change == kIntervalChange) return read_intervals(span.alternatives);
+    int difference = 0;
+    if (change >= 1) difference += read_thread(span.alternatives);
+    if (change == 2) difference += read_thread(span.alternatives);
+    return difference;
   }
 
-  void read_deviation_span(uint64_t head) {
+  int read_deviation_span(uint64_t head, SwitchPointSpan& span) {
     uint64_t kind = head & kKindMask;
     if (kind == 0) {
       kind = reader_.read_varint();
@@ -137,48 +137,46 @@ class SpanDecoder {
                     "a span has an invalid kind");
     }
     if ((head & kDeviationOffsetBit) != 0) next_step_ += reader_.read_varint() - 2;
-    current_ = &deviations_;
-    deviations_.span.first_step = next_step_;
-    deviations_.span.kind = static_cast<ChoiceKind>(kind);
-    deviations_.span.alternatives = {};
-    deviations_.alternative_count = 0;
+    span.first_step = next_step_;
+    span.kind = static_cast<ChoiceKind>(kind);
     const uint64_t index_count = reader_.read_varint() - 1;
-    index_count == 0 ? read_intervals() : toggle_alternatives(0, index_count);
-    require_valid(next_step_ < UINT32_MAX &&
-                      next_step_ >= threads_.span.first_step + threads_.span.step_count &&
-                      deviation_order_.add_span(deviations_.span),
-                  "a span of deviations is invalid or out of order");
+    return index_count == 0 ? read_intervals(span.alternatives)
+                            : toggle_interval(span.alternatives, 0, index_count);
   }
 
-  void read_intervals() {
+  int read_thread(ThreadSet& alternatives) {
+    const uint64_t index = reader_.read_varint() - 1;
+    require_valid(index < ThreadSet::kEnd, "a span names an invalid alternative");
+    const uint64_t word = alternatives.words[index / 64] ^= uint64_t{1} << (index % 64);
+    return static_cast<int>(word >> (index % 64) & 1) * 2 - 1;
+  }
+
+  int read_intervals(ThreadSet& alternatives) {
+    int difference = 0;
     for (uint64_t count = reader_.read_varint(); count > 0; --count) {
       const uint64_t first_index = reader_.read_varint() - 1;
-      toggle_alternatives(first_index, reader_.read_varint());
+      difference += toggle_interval(alternatives, first_index, reader_.read_varint());
     }
+    return difference;
   }
 
-  void toggle_alternatives(uint64_t index, uint64_t count) {
+  static int toggle_interval(ThreadSet& alternatives, uint64_t index, uint64_t count) {
     require_valid(index < ThreadSet::kEnd && count <= ThreadSet::kEnd - index,
                   "a span names an invalid alternative");
+    auto difference = static_cast<int>(count);
     for (uint64_t bit_count = 0; count > 0; index += bit_count, count -= bit_count) {
       bit_count = std::min(count, 64 - index % 64);
       const uint64_t mask = ~uint64_t{0} >> (64 - bit_count) << (index % 64);
-      uint64_t& word = current_->span.alternatives.words[index / 64];
-      current_->alternative_count += static_cast<int>(bit_count);
-      for (uint64_t removed = word & mask; removed != 0; removed &= removed - 1) {
-        current_->alternative_count -= 2;
-      }
+      uint64_t& word = alternatives.words[index / 64];
+      for (uint64_t removed = word & mask; removed != 0; removed &= removed - 1) difference -= 2;
       word ^= mask;
     }
+    return difference;
   }
 
   BinaryReader reader_;
-  SpanOrderChecker deviation_order_;
   uint64_t next_step_;  // The step of the last deviation span, or the end of a later thread span.
   const uint64_t min_thread_step_ = next_step_;
-  CountedSpan threads_;
-  CountedSpan deviations_{{.step_count = 1, .is_preemption = true}};
-  CountedSpan* current_ = &threads_;
 };
 
 }  // namespace
@@ -218,21 +216,21 @@ std::string_view encode_spans(std::span<const SwitchPointSpan> spans, const Pref
                                    std::vector<SwitchPointSpan>& spans) {
   spans.clear();
   if (filter.empty()) return;
-  for (SpanDecoder decoder(bytes, prefix); decoder.read_span();) {
-    if (decoder.is_preemption() ? filter.preemptions : filter.free_switches) {
-      spans.push_back(decoder.get_span());
-    }
-  }
+  SpanDecoder(bytes, prefix).visit_spans(prefix, [&](const SwitchPointSpan& span, int) {
+    if (span.is_preemption ? filter.preemptions : filter.free_switches) spans.push_back(span);
+  });
 }
 
-// Storage nodes call this for every record.
 [[gnu::flatten]] ChildCounts count_encoded_children(std::string_view bytes, const Prefix& prefix) {
-  ChildCounts counts;
-  for (SpanDecoder decoder(bytes, prefix); decoder.read_span();) {
-    (decoder.is_preemption() ? counts.preemption_count : counts.free_switch_count) +=
-        decoder.get_child_count();
-  }
-  return counts;
+  uint64_t total_count = 0;
+  uint64_t preemption_count = 0;
+  SpanDecoder(bytes, prefix)
+      .visit_spans(prefix, [&](const SwitchPointSpan& span, int alternative_count) {
+        const uint64_t child_count = uint64_t{span.step_count} * alternative_count;
+        total_count += child_count;
+        preemption_count += span.is_preemption ? child_count : 0;
+      });
+  return {total_count - preemption_count, preemption_count};
 }
 
 }  // namespace heddle

@@ -95,8 +95,11 @@ class BinaryReader {
   }
 
   uint64_t read_varint() {
-    uint64_t value = 0;
-    for (int shift = 0; shift < 64; shift += 7) {
+    uint64_t value = read_byte();
+    if (value < 0x80) [[likely]]
+      return value;
+    value &= 0x7f;
+    for (int shift = 7; shift < 64; shift += 7) {
       const uint64_t byte = read_byte();
       value |= (byte & 0x7f) << shift;
       if (byte < 0x80) return value;
