@@ -1,6 +1,7 @@
 """A cluster of real processes, each with a network namespace and a disk of its own."""
 
 import glob
+import hashlib
 import os
 import re
 import subprocess
@@ -26,7 +27,33 @@ INIT_OPTIONS = {
 ACKNOWLEDGEMENT_PATTERN = re.compile(
     r'^time=(\S+) .*message="chunk acknowledged" run="(\S+)" chunk="(\w{64})"', re.MULTILINE
 )
-CHUNK_KEY_PATTERN = re.compile(r"^d\S+/c\w{16}(\w{64})", re.MULTILINE)
+CHUNK_ENTRY_PATTERN = re.compile(r"^d(\S+)/c\w{16}(\w{64}) : 0x(\w+)", re.MULTILINE)
+
+
+def decode_varints(data):
+    value = shift = 0
+    for byte in data:
+        value, shift = value | (byte & 0x7F) << shift, shift + 7
+        if byte < 0x80:
+            yield value
+            value = shift = 0
+
+
+def list_intact_chunks(store_directory):
+    """Reads the keys with RocksDB's own tool, and omits a chunk whose bytes are not on the disk."""
+    command = ["ldb", f"--db={store_directory}", "scan", "--from=d", "--to=e", "--value_hex"]
+    entries = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+    chunk_ids = []
+    for run_id, chunk_id, hex_value in CHUNK_ENTRY_PATTERN.findall(entries):
+        value = bytes.fromhex(hex_value)
+        if value[0] == 0xFF:
+            offset, size = decode_varints(value[1:])
+            file_name = hashlib.sha256(run_id.encode()).hexdigest()[:32] + ".chunks"
+            with (store_directory / file_name).open("rb") as file:
+                value = os.pread(file.fileno(), size, offset)
+        if hashlib.sha256(value[1:]).hexdigest() == chunk_id:
+            chunk_ids.append(chunk_id)
+    return chunk_ids
 
 
 class FaultCluster(LocalCluster):
@@ -202,13 +229,12 @@ class FaultCluster(LocalCluster):
         return result.stdout if result.stdout.startswith("0x") else ""
 
     def record_stored_chunks(self):
-        """Reads the disks of the storage nodes, which must be stopped, with RocksDB's own tool."""
+        """Reads the disks of the storage nodes, which must be stopped."""
         start_time = time.time()
-        chunk_ids_by_node = {}
-        for name in self.list_names("storage"):
-            command = ["ldb", f"--db={self.disks[name].directory / 'store'}", "scan", "--no_value"]
-            keys = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
-            chunk_ids_by_node[name] = CHUNK_KEY_PATTERN.findall(keys)
+        chunk_ids_by_node = {
+            name: list_intact_chunks(self.disks[name].directory / "store")
+            for name in self.list_names("storage")
+        }
         group_numbers = {node["name"]: node.get("group", 0) for node in self.list_nodes()}
         self.history.record_event(
             "disks",
