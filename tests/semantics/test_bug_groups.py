@@ -78,6 +78,24 @@ def test_returns_from_main_are_grouped_by_their_first_failed_check(client, tmp_p
     ]
 
 
+def test_failed_conditions_of_acutest_are_different_bugs(client, tmp_path):
+    binary = compile_text("""#include <stdio.h>
+        #include "test_threads.h"
+        atomic_int votes, entries;
+        static void update(void) { votes = votes + 1; entries = entries + 1; }
+        int main(void) {
+          RUN_THREADS(update, update);
+          printf("log.c:20: %d entries... %s\\n", entries, entries == 2 ? "ok" : "failed");
+          printf("log.c:30: %d votes... %s\\n", votes, votes == 2 ? "ok" : "failed");
+          puts("1 unit test has run.");
+          return entries != 2 || votes != 2;
+        }""")
+    assert list_locations(client, tmp_path, binary, bound=1) == [
+        "exit code 1 after: log.c:20: # entries... failed",
+        "exit code 1 after: log.c:30: # votes... failed",
+    ]
+
+
 def test_each_of_100_races_in_one_schedule_is_reported(client, tmp_path):
     writes = "".join(f"  slots[{index}] = 1;\n" for index in range(100))
     binary = compile_text(f"""#include "test_threads.h"

@@ -120,6 +120,7 @@ RunReport make_suite_report(const std::string& text, int program_count) {
       result.bugs = {make_bug(fmt::format("rare_{}.c:1", index))};
     } else if (type == 19) {
       result.bugs = {make_bug("common.c:1")};
+      result.bugs[0].prefix = parse_prefix("7:late0");
     }
   }
   report.baseline = baseline;

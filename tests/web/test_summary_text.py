@@ -28,6 +28,7 @@ def test_first_40_lines_have_every_part_in_order(program_count):
         "long long long",
         f"{2 * count:,} programs: covered 1 switch; reaching 2 switches takes",
         f"{5 * count:,} programs: covered 2 switches",
+        "In 1 of them, a thread is delayed",
         "set --max-switches 1, which all of them have covered",
         "Set --cpu-count 2",
         f"heddle resume --data-dir 'my data' suite-{program_count} --deadline 90s",

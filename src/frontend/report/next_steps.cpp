@@ -22,8 +22,8 @@ std::string format_deadline_argument(int64_t deadline_ms) {
   return fmt::format("{}ms", deadline_ms);
 }
 
-void append_bug_step(const RunReport& report, const RunSummary& summary,
-                     std::vector<NextStep>& steps) {
+void append_bug_steps(const RunReport& report, const RunSummary& summary,
+                      std::vector<NextStep>& steps) {
   const size_t count = std::ranges::count(summary.bugs, BugStatus::kNew, &DistinctBug::get_status);
   if (count == 0) return;
   std::string text = fmt::format("Replay and fix {}.",
@@ -31,6 +31,19 @@ void append_bug_step(const RunReport& report, const RunSummary& summary,
   if (!report.baseline)
     text += " With --baseline latest --fail-on new, later runs fail only on further ones.";
   steps.push_back({std::move(text)});
+  const auto is_delay = [](const PrefixEntry& entry) {
+    return entry.choice.get_kind() == ChoiceKind::kStall ||
+           entry.choice.get_kind() == ChoiceKind::kLateReading;
+  };
+  const size_t delayed_count = std::ranges::count_if(summary.bugs, [&](const DistinctBug& bug) {
+    return bug.get_status() == BugStatus::kNew &&
+           std::ranges::any_of(bug.get_example().bug.group->prefix, is_delay);
+  });
+  if (delayed_count == 0) return;
+  steps.push_back(
+      {fmt::format("In {} of them, a thread is delayed. If the tests may assume an idle machine, "
+                   "lower --max-stall.",
+                   format_count(delayed_count))});
 }
 
 // The suggested max_switches is the lowest completed_switches above 0.
@@ -95,7 +108,7 @@ std::vector<NextStep> list_next_steps(const RunReport& report, const RunSummary&
     }
     steps.push_back({"Repeat the work of the faulty workers:", command});
   }
-  append_bug_step(report, summary, steps);
+  append_bug_steps(report, summary, steps);
   if (!summary.blocking_causes.empty()) {
     const std::vector<size_t>& indexes = summary.blocking_causes.front().program_indexes;
     steps.push_back(

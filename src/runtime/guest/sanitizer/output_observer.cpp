@@ -129,7 +129,7 @@ bool has_word(const OutputLine& line, std::string_view word) {
   const auto to_lower = [](char character) { return static_cast<char>(character | 0x20); };
   for (const char* text = line.text.data(); *text != 0; ++text) {
     size_t size = 0;
-    while (size < word.size() && to_lower(text[size]) == word[size]) ++size;
+    while (size < word.size() && text[size] != 0 && to_lower(text[size]) == word[size]) ++size;
     if (size == word.size() && (to_lower(text[size]) < 'a' || to_lower(text[size]) > 'z')) {
       return true;
     }
@@ -137,9 +137,11 @@ bool has_word(const OutputLine& line, std::string_view word) {
   return false;
 }
 
-// Whether `line` is like "log.cpp(40): check 'size == 2' failed" or "log.c:40: Assertion failed".
+// Whether `line` is like "log.cpp(40): check 'size == 2' failed", "log.c:40: Assertion failed" or,
+// from Acutest, "log.c:40: size == 2... failed".
 bool is_failure_line(const OutputLine& line) {
-  if (!has_word(line, "failed") || !(has_word(line, "check") || has_word(line, "assertion"))) {
+  if (!has_word(line, "failed") ||
+      !(has_word(line, "check") || has_word(line, "assertion") || has_word(line, "... failed"))) {
     return false;
   }
   for (size_t size = 1; line.text[size - 1] != 0; ++size) {
