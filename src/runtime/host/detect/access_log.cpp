@@ -8,10 +8,11 @@ namespace {
 constexpr uint64_t kMeanBatchSegmentCount = 16;
 constexpr uint32_t kMaxBatchSize = 128;
 constexpr size_t kItemPrefetchDistance = 4;
-// With more items whose signatures match, the result for a range is worth a slot of the table.
-constexpr size_t kMaxCandidateCount = 4;
+// From this many items on, the result for a range is worth a slot of the table.
+constexpr uint32_t kMinRememberedItemCount = 4;
 // In the unit of get_filter_weight.
 constexpr uint64_t kItemComparisonCost = 8;
+constexpr uint64_t kPageComparisonCost = 4;
 constexpr uint64_t kSignaturesPerCostUnit = 8;
 constexpr uint64_t kWeightPerUnionCost = 2;
 constexpr uint64_t kMinUnionCost = 128;
@@ -19,6 +20,10 @@ constexpr uint64_t kMinUnionCost = 128;
 const BulkAccesses kNoBulkAccesses;
 
 }  // namespace
+
+const SegmentAccesses* AccessLog::Item::get_segment() const {
+  return source.is_segment != 0 ? to_pointer<SegmentAccesses>(source.address) : nullptr;
+}
 
 std::span<const PageAccess> AccessLog::Item::get_individual_accesses() const {
   return source.is_segment != 0 ? to_pointer<SegmentAccesses>(source.address)->individual
@@ -41,7 +46,9 @@ inline AccessLog::Item& AccessLog::add_item(const Accessor& accessor, const Cont
   const VectorClock& clock = happens_before_.get_clock(accessor.thread);
   if (batch_.size == 0 || batch_.thread != accessor.thread || batch_.clock.values != clock.values ||
       batch_.size == kMaxBatchSize) {
-    finish_batch();
+    if (batch_.size != 0) close_batch();
+    // The closed batch is compared with the present ends of the other threads' logs.
+    if (closed_.size != 0 && closed_.thread != accessor.thread) check_closed_batch();
     batch_ = {accessor.thread, 0, clock};
     thread_limit_ = std::max(thread_limit_, accessor.thread + 1);
     undo_log_.modify(logs_[accessor.thread].counts);
@@ -75,7 +82,7 @@ void AccessLog::add_segment(const Accessor& accessor, const SegmentAccesses& acc
   item.signature = accesses.signature;
   item.source = {to_address(&accesses), 1, accessor.is_alone ? 0U : 1U};
   batch_.last_segment = &accesses;
-  if (accesses.hash.low % kMeanBatchSegmentCount == 0) check_batch();
+  if (accesses.hash.low % kMeanBatchSegmentCount == 0) close_batch();
 }
 
 void AccessLog::add_access(const Accessor& accessor, const PageAccess& access) {
@@ -90,36 +97,42 @@ void AccessLog::add_access(const Accessor& accessor, const PageAccess& access) {
 
 // Calls visit(log, index of its last item that happens before the batch) for each other thread that
 // has later items.
-void AccessLog::for_each_unordered_range(auto visit) const {
+void AccessLog::for_each_unordered_range(const Batch& batch, auto visit) const {
   for (ThreadId other = 0; other < thread_limit_; ++other) {
     const ThreadLog& log = logs_[other];
-    const uint32_t ordered_time = batch_.clock.get_time(other);
-    if (log.counts.last_time <= ordered_time || other == batch_.thread) continue;
+    const uint32_t ordered_time = batch.clock.get_time(other);
+    if (log.counts.last_time <= ordered_time || other == batch.thread) continue;
     visit(log, log.indexes_by_time[ordered_time]);
   }
 }
 
-void AccessLog::check_batch() {
-  const uint32_t size = std::exchange(batch_.size, 0);
+void AccessLog::close_batch() {
+  const Batch batch = batch_;
+  batch_.size = 0;
   ContentHash unordered_sum{};
-  for_each_unordered_range([&](const ThreadLog& log, uint32_t ordered_index) {
+  for_each_unordered_range(batch, [&](const ThreadLog& log, uint32_t ordered_index) {
     unordered_sum = unordered_sum + log.items[log.counts.item_count].hash_sum -
                     log.items[ordered_index].hash_sum;
   });
   if (unordered_sum == ContentHash{}) return;
-  const ContentHash key = chain_hashes(batch_.hash_sum, unordered_sum);
+  const ContentHash key = chain_hashes(batch.hash_sum, unordered_sum);
   // Unlike the table, the segment is in the CPU's cache.
-  ContentHash unused_key{};
-  ContentHash& passed_key =
-      batch_.last_segment != nullptr ? batch_.last_segment->passed_batch : unused_key;
-  if (passed_key == key) return;
+  if (batch.last_segment != nullptr && batch.last_segment->passed_batch == key) return;
+  passed_checks_.prefetch_result(key);
+  if (closed_.size != 0) check_closed_batch();
+  closed_ = {batch, logs_[batch.thread].counts.item_count + 1, unordered_sum, key};
+}
+
+void AccessLog::check_closed_batch() {
+  const uint32_t size = std::exchange(closed_.size, 0);
+  const ContentHash& unordered_sum = closed_.unordered_sum;
+  const ContentHash& key = closed_.key;
   if (passed_checks_[key] != 0) {
-    passed_key = key;
+    if (closed_.last_segment != nullptr) closed_.last_segment->passed_batch = key;
     return;
   }
 
-  const ThreadLog& log = logs_[batch_.thread];
-  const auto batch = std::span(log.items).subspan(log.counts.item_count + 1 - size, size);
+  const auto batch = std::span(logs_[closed_.thread].items).subspan(closed_.end_index - size, size);
   const uint64_t failure_count = count_failures();
   if (unordered_.hash_sum != unordered_sum) unordered_ = {unordered_sum, 0, kMinUnionCost};
   if (passes_union(batch)) {
@@ -130,10 +143,10 @@ void AccessLog::check_batch() {
   const bool is_compared = compare_with_ranges(batch);
   unordered_.comparison_cost += comparison_cost_ - earlier_cost;
   if (!is_compared) {
-    unordered_.comparison_cost += batch_.weight;
+    unordered_.comparison_cost += closed_.weight;
     update_histories();
     for (const Item& item : batch) {
-      const Viewpoint viewpoint{batch_.thread, item.time - 1, batch_.clock};
+      const Viewpoint viewpoint{closed_.thread, item.time - 1, closed_.clock};
       item.for_each_part([&](std::span<const PageAccess> accesses) {
         histories_.check_accesses(viewpoint, accesses);
       });
@@ -187,7 +200,7 @@ bool AccessLog::passes_union(std::span<const Item> batch) {
 bool AccessLog::build_union() {
   if (unordered_.comparison_cost < unordered_.next_union_cost) return false;
   const auto for_each_item = [&](auto visit) {
-    for_each_unordered_range([&](const ThreadLog& log, uint32_t index) {
+    for_each_unordered_range(closed_, [&](const ThreadLog& log, uint32_t index) {
       while (index != log.counts.item_count && visit(log.items[++index])) continue;
     });
   };
@@ -235,73 +248,101 @@ bool AccessLog::conflicts_with_union(const PageAccess& access) const {
 }
 
 bool AccessLog::compare_with_ranges(std::span<const Item> batch) {
-  uint64_t max_cost = batch_.weight;
+  uint64_t max_cost = closed_.weight;
   for (const ThreadLog& log : std::span(logs_).first(thread_limit_)) {
     max_cost += log.counts.weight - log.copied.weight;
   }
   Comparison comparison{batch, {}, max_cost};
   for (const Item& item : batch) comparison.conflicts.add_signature(item.signature);
   comparison.conflicts = comparison.conflicts.get_conflicts();
-  bool is_complete = true;
-  for_each_unordered_range([&](const ThreadLog& log, uint32_t ordered_index) {
-    is_complete = is_complete && compare_with_range(comparison, log.items.data(), ordered_index + 1,
-                                                    log.counts.item_count + 1);
+  // Each stage first computes its keys, so that their slots are fetched at the same time.
+  ranges_.clear();
+  blocks_.clear();
+  for_each_unordered_range(closed_, [&](const ThreadLog& log, uint32_t ordered_index) {
+    ranges_.push_back(make_range(log.items.data(), ordered_index + 1, log.counts.item_count + 1));
   });
-  return is_complete;
-}
-
-// The range is divided at multiples of powers of 2, so that similar ranges share most results.
-bool AccessLog::compare_with_range(const Comparison& comparison, const Item* items, uint32_t begin,
-                                   uint32_t end) {
-  std::array<const Item*, kMaxCandidateCount + 1> candidates;
-  size_t count = 0;
-  uint32_t index = begin;
-  for (; index != end && count != candidates.size(); ++index) {
-    candidates[count] = &items[index];
-    count += items[index].signature.intersects(comparison.conflicts)
-                 ? items[index].source.is_recorded
-                 : 0;
+  const auto is_remembered = [](const Range& range) {
+    return range.end - range.begin >= kMinRememberedItemCount;
+  };
+  const auto has_passed = [&](const Range& range) {
+    return is_remembered(range) && passed_checks_[range.key] != 0;
+  };
+  std::erase_if(ranges_, has_passed);
+  for (const Range& range : ranges_) divide_range(range);
+  comparison_cost_ += blocks_.size();
+  const uint64_t initial_failure_count = count_failures();
+  uint64_t failure_count = initial_failure_count;
+  for (const Range& block : blocks_) {
+    if (has_passed(block)) continue;
+    if (!compare_with_range(comparison, block)) return false;
+    const uint64_t earlier_count = std::exchange(failure_count, count_failures());
+    if (failure_count == earlier_count && is_remembered(block)) passed_checks_[block.key] = 1;
   }
-  if ((comparison_cost_ += (index - begin) / kSignaturesPerCostUnit) > comparison.max_cost) {
-    return false;
+  for (const Range& range : ranges_) {
+    if (failure_count == initial_failure_count && is_remembered(range))
+      passed_checks_[range.key] = 1;
   }
-  if (count != candidates.size()) {
-    for (const Item* earlier : std::span(candidates).first(count)) {
-      const AccessSignature conflicts = earlier->signature.get_conflicts();
-      for (const Item& item : comparison.batch) {
-        if (item.signature.intersects(conflicts)) compare_items(item, *earlier);
-      }
-    }
-    return true;
-  }
-  const ContentHash key =
-      chain_hashes(batch_.hash_sum, items[end - 1].hash_sum - items[begin - 1].hash_sum);
-  comparison_cost_ += kItemComparisonCost;
-  if (passed_checks_[key] != 0) return true;
-  const uint64_t failure_count = count_failures();
-  const uint32_t middle = (end - 1) & -std::bit_floor(begin ^ (end - 1));
-  if (!compare_with_range(comparison, items, begin, middle) ||
-      !compare_with_range(comparison, items, middle, end)) {
-    return false;
-  }
-  if (count_failures() == failure_count) passed_checks_[key] = 1;
   return true;
 }
 
+inline AccessLog::Range AccessLog::make_range(const Item* items, uint32_t begin,
+                                              uint32_t end) const {
+  if (end - begin < kMinRememberedItemCount) return {items, begin, end};
+  const ContentHash key =
+      chain_hashes(closed_.hash_sum, items[end - 1].hash_sum - items[begin - 1].hash_sum);
+  passed_checks_.prefetch_result(key);
+  return {items, begin, end, key};
+}
+
+// The blocks end at multiples of their sizes, so that similar ranges share most results.
+void AccessLog::divide_range(const Range& range) {
+  for (uint32_t begin = range.begin, end = 0; begin < range.end; begin = end) {
+    const uint32_t size = std::min(begin & -begin, std::bit_floor(range.end - begin));
+    end = std::min<uint32_t>(range.end, align_up(begin + size, kMinRememberedItemCount));
+    blocks_.push_back(make_range(range.items, begin, end));
+  }
+}
+
+bool AccessLog::compare_with_range(const Comparison& comparison, const Range& range) {
+  comparison_cost_ += (range.end - range.begin) / kSignaturesPerCostUnit;
+  for (const Item& earlier : std::span(range.items + range.begin, range.items + range.end)) {
+    if (!earlier.signature.intersects(comparison.conflicts) || earlier.source.is_recorded == 0)
+      continue;
+    if (comparison_cost_ > comparison.max_cost) return false;
+    const AccessSignature conflicts = earlier.signature.get_conflicts();
+    for (const Item& item : comparison.batch) {
+      if (item.signature.intersects(conflicts)) compare_items(item, earlier);
+    }
+  }
+  return comparison_cost_ <= comparison.max_cost;
+}
+
 void AccessLog::compare_items(const Item& item, const Item& earlier) {
-  comparison_cost_ += kItemComparisonCost;
+  const SegmentAccesses* segment = item.get_segment();
+  const SegmentAccesses* earlier_segment = earlier.get_segment();
+  comparison_cost_ += kPageComparisonCost;
+  if (segment != nullptr &&
+      !(earlier_segment != nullptr
+            ? segment->may_conflict(*earlier_segment)
+            : segment->may_conflict(earlier.get_individual_accesses().front()))) {
+    return;
+  }
   const size_t suspect_count = suspects_.size();
   for (const PageAccess& access : item.get_individual_accesses()) {
+    if (earlier_segment != nullptr && !earlier_segment->may_conflict(access)) continue;
+    comparison_cost_ += kPageComparisonCost;
     for (const PageAccess& other : earlier.get_individual_accesses()) compare_access(access, other);
     compare_access(access, earlier.get_bulk_accesses());
   }
   if (const BulkAccesses& bulk = item.get_bulk_accesses(); !bulk.regions.empty()) {
-    for (const PageAccess& other : earlier.get_individual_accesses()) compare_access(other, bulk);
+    for (const PageAccess& other : earlier.get_individual_accesses()) {
+      if (segment->may_conflict(other)) compare_access(other, bulk);
+    }
     compare_bulk_accesses(bulk, earlier.get_bulk_accesses());
   }
   // An operation has the time of the segment before it, which it does not precede.
   if (suspects_.size() != suspect_count &&
-      happens_before_.has_observed({batch_.thread, item.time - 1, batch_.clock},
+      happens_before_.has_observed({closed_.thread, item.time - 1, closed_.clock},
                                    earlier.fenced_write)) {
     suspects_.resize(suspect_count);
     ++excused_count_;

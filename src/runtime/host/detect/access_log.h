@@ -35,10 +35,11 @@ class AccessLog {
   void add_access(const Accessor& accessor, const PageAccess& access);
   // Appends the remaining suspects. Call this before a position of the undo log is marked.
   void finish_batch() {
-    if (batch_.size != 0) check_batch();
+    if (batch_.size != 0) close_batch();
+    if (closed_.size != 0) check_closed_batch();
   }
   void resume_after_rollback() {
-    batch_.size = 0;
+    batch_.size = closed_.size = 0;
     comparison_cost_ = 0;
   }
   // Adds all accesses to `histories`.
@@ -59,6 +60,7 @@ class AccessLog {
     uint32_t time;
     FencedWriteId fenced_write;
 
+    const SegmentAccesses* get_segment() const;  // Null for a single access.
     std::span<const PageAccess> get_individual_accesses() const;
     const BulkAccesses& get_bulk_accesses() const;
     void for_each_part(auto visit) const;
@@ -80,7 +82,7 @@ class AccessLog {
     std::vector<uint32_t> indexes_by_time;
   };
 
-  // The last `size` items of the log of `thread`.
+  // Consecutive items of the log of `thread`.
   struct Batch {
     ThreadId thread;
     uint32_t size;
@@ -88,6 +90,21 @@ class AccessLog {
     ContentHash hash_sum;
     uint64_t weight;
     const SegmentAccesses* last_segment;  // Null if there is none.
+  };
+
+  // It is checked while the next batch of its thread ends, when its slot of the table has arrived.
+  struct ClosedBatch : Batch {
+    uint32_t end_index;
+    ContentHash unordered_sum;
+    ContentHash key;
+  };
+
+  // Some items of another thread.
+  struct Range {
+    const Item* items;  // Its log.
+    uint32_t begin;
+    uint32_t end;
+    ContentHash key;  // With the closed batch.
   };
 
   struct Comparison {
@@ -105,16 +122,18 @@ class AccessLog {
   };
 
   Item& add_item(const Accessor& accessor, const ContentHash& hash, uint64_t weight);
-  void check_batch();
-  void for_each_unordered_range(auto visit) const;
+  void close_batch();
+  void check_closed_batch();
+  void for_each_unordered_range(const Batch& batch, auto visit) const;
   // Returns false if the batch may conflict, or if no union is worth its cost.
   bool passes_union(std::span<const Item> batch);
   bool build_union();
   bool conflicts_with_union(const PageAccess& access) const;
   // These two return false if the comparisons have become more costly than the use of histories_.
   bool compare_with_ranges(std::span<const Item> batch);
-  bool compare_with_range(const Comparison& comparison, const Item* items, uint32_t begin,
-                          uint32_t end);
+  bool compare_with_range(const Comparison& comparison, const Range& range);
+  Range make_range(const Item* items, uint32_t begin, uint32_t end) const;
+  void divide_range(const Range& range);
   void compare_items(const Item& item, const Item& earlier);
   void compare_access(const PageAccess& access, const PageAccess& other);
   void compare_access(const PageAccess& access, const BulkAccesses& others);
@@ -129,7 +148,11 @@ class AccessLog {
   const SuspectPredicate is_ignored_;
   std::array<ThreadLog, kMaxThreadCount> logs_;
   ThreadId thread_limit_ = 0;  // Of all schedules so far.
-  Batch batch_{};
+  Batch batch_{};              // The last items.
+  ClosedBatch closed_{};
+  // During compare_with_ranges.
+  std::vector<Range> ranges_;
+  std::vector<Range> blocks_;
   UnorderedAccesses unordered_{};
   std::array<SparseByteSet, 4> unions_;  // By kind, from kRead to kAtomicWrite.
   uint64_t comparison_cost_ = 0;  // As a weight, since the last rollback or update_histories.

@@ -174,8 +174,8 @@ void FreedMemory::log_events(const RegionEvents& events) {
   RegionRecord& region = regions_[events.region];
   if (region.events == nullptr) region.events = new std::vector<LoggedEvents>;
   RegionRecord::Log& log = undo_log_.modify(region.log);
-  region.events->resize(log.size++);
-  region.events->push_back({events.accesses, events.pages});
+  if (log.size == region.events->size()) region.events->resize(2 * log.size + 1);
+  (*region.events)[log.size++] = {events.accesses, events.pages};
   log.version = chain_hashes(log.version, events.hash);
   region.pages_with_frees |= events.freed_pages;
 }

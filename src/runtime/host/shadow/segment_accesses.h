@@ -59,6 +59,7 @@ constexpr uint64_t get_region_filter_bit(uint64_t region) {
 struct RegionPages {
   uint64_t region;
   uint64_t pages;
+  uint64_t written_pages;  // Also by atomic operations.
 };
 
 struct SegmentAccesses {
@@ -83,6 +84,10 @@ struct SegmentAccesses {
   void summarize_accesses(ThreadId thread);
   // Computes only the members about other threads' stacks.
   void summarize_stack_accesses(ThreadId thread);
+
+  // These two return false if no page has accesses of both sides of which one is a write.
+  bool may_conflict(const PageAccess& access) const;
+  bool may_conflict(const SegmentAccesses& other) const;
 
   // Calls visit(PageAccess). The kinds of one page come in the order of a segment.
   void for_each_access(auto visit) const {

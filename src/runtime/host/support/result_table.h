@@ -19,10 +19,14 @@ class ResultTable {
     return slot.result;
   }
 
- private:
-  static constexpr uint64_t kSlotCount = uint64_t{1} << 19;
+  void prefetch_result(const ContentHash& key) const {
+    __builtin_prefetch(&slots_[key.high % kSlotCount]);
+  }
 
-  struct Slot {
+ private:
+  static constexpr uint64_t kSlotCount = uint64_t{1} << 18;
+
+  struct alignas(32) Slot {
     ContentHash key;
     uint64_t result;
   };
