@@ -67,13 +67,13 @@ TEST(TapeComparisonTest, OnlyTheShorterOfTwoSwappedRunsIsInGaps) {
 TEST(TapeStoreTest, FindsWholeRecentTapesAndNoOverwrittenOne) {
   constexpr uint64_t kSerialNumbersPerTape = 1000;
   RandomSets random(1);
-  TapeStore store(64 * 1024);
+  TapeStore store(400 * 1024);  // The store grows, and then has this size.
   std::vector<Tape> tapes;
   for (uint64_t count = 0; count < 300; ++count) {
     const Tape& tape =
         tapes.emplace_back(make_tape(count * kSerialNumbersPerTape, 1 + random.draw_below(900)));
     const TapeStore::Key key{count << 48 | count, tape.size() / 2};
-    store.add_tape(tape, {&key, 1});
+    store.add_tape(tape, {&key, 1}, count * 2000);
     uint64_t found_event_count = 0;
     for (uint64_t index = 0; index <= count; ++index) {
       const Tape& expected = tapes[index];

@@ -56,7 +56,10 @@ std::optional<TapeStore::Position> TapeFollower::search_last_reference() const {
 
 TapeFollower::CommonPrefix& TapeFollower::get_common_prefix(uint64_t tape_id) {
   CommonPrefix& prefix = common_prefixes_[AddressHash()(tape_id) % common_prefixes_.size()];
-  if (prefix.tape_id != tape_id) prefix = {tape_id, 0};
+  if (prefix.tape_id == tape_id) return prefix;
+  const auto next =
+      std::ranges::upper_bound(unchanged_prefixes_, tape_id, {}, &CommonPrefix::tape_id);
+  prefix = {tape_id, next != unchanged_prefixes_.begin() ? next[-1].size : 0};
   return prefix;
 }
 

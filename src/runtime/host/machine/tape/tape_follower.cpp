@@ -13,6 +13,9 @@ constexpr uint64_t kHitCostPerLine = 4;
 // Of storing a tape, with the memory that it takes from other tapes.
 constexpr uint64_t kStoredEventCost = 1;
 constexpr uint64_t kStoredKeyCost = 3;
+// The first touch of a page is costly, so the store grows by only about 5 MB per second.
+constexpr uint64_t kInitialStoreBytes = 4 * kMebibyte;
+constexpr uint64_t kTicksPerStoreByte = 512;
 constexpr int kRecentSegmentCount = 16;
 
 }  // namespace
@@ -206,6 +209,14 @@ void TapeFollower::roll_back(uint64_t position) {
   first_deferred_ = next_mutation_ = next_ = nullptr;
   alignment_.reset();
   for (CommonPrefix& prefix : common_prefixes_) prefix.size = std::min(prefix.size, position);
+  while (!unchanged_prefixes_.empty() && unchanged_prefixes_.back().size >= position) {
+    const uint64_t tape_id = unchanged_prefixes_.back().tape_id;
+    unchanged_prefixes_.pop_back();
+    if (unchanged_prefixes_.empty() || unchanged_prefixes_.back().size < position) {
+      unchanged_prefixes_.push_back({tape_id, position});
+      break;
+    }
+  }
   keys_.clear();
   costs_ = {};
 }
@@ -217,7 +228,9 @@ void TapeFollower::offer_tape() {
       (alignment_ && store_.is_old(alignment_->reference))) {
     end_alignment();
     alignment_.reset();
-    if (const auto id = store_.add_tape(events, keys_)) get_common_prefix(*id).size = events.size();
+    const uint64_t store_bytes = kInitialStoreBytes + counters_[kTotalTicks] / kTicksPerStoreByte;
+    if (const auto id = store_.add_tape(events, keys_, store_bytes))
+      unchanged_prefixes_.push_back({*id, events.size()});
   }
 }
 

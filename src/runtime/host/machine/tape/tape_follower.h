@@ -65,6 +65,8 @@ class TapeFollower {
     return end_ - begin_;
   }
   void roll_back(uint64_t position);
+  // Of the multiset of the current tape's segments.
+  uint64_t get_segments_hash() const { return key_states_[kAllSegments]; }
   // Call at the end of a schedule whose accesses to freed bytes are all watched.
   void offer_tape();
   // Call this at position 0, before entries are evicted.
@@ -145,7 +147,9 @@ class TapeFollower {
   const TapeEvent* next_ = nullptr;
   std::optional<Alignment> alignment_;
   std::array<CommonPrefix, 16> common_prefixes_{};  // By a hash of the ID.
-  bool touches_differences_ = false;                // Whether the result of find_segment may.
+  // Each element holds for the tapes from its ID on. Both members ascend.
+  std::vector<CommonPrefix> unchanged_prefixes_;
+  bool touches_differences_ = false;  // Whether the result of find_segment may.
   // The reference's next segments, whose entries are being fetched.
   std::array<const TapeEvent*, 4> prefetched_{};
 

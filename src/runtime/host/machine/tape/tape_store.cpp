@@ -4,58 +4,80 @@ namespace heddle::runtime {
 namespace {
 
 constexpr uint64_t kEventsPerSlot = 8;
+constexpr uint64_t kBytesPerEvent = sizeof(TapeEvent) + sizeof(uint64_t) / kEventsPerSlot;
 constexpr uint64_t kMinTapeCount = 4;
+constexpr uint64_t kMinPreferredTapeCount = 16;
+// A small store gets an index for this many events, as far as it may grow.
+constexpr uint64_t kMinIndexedEventCount = 1 << 17;
 constexpr int kTagShift = 48;
 
 }  // namespace
 
 TapeStore::TapeStore(uint64_t max_bytes)
-    : capacity_(max_bytes / (sizeof(TapeEvent) + sizeof(Slot) / kEventsPerSlot)),
-      slot_count_(std::bit_floor(capacity_ / kEventsPerSlot)),
-      events_(reinterpret_cast<TapeEvent*>(reserve_growing_memory(capacity_ * sizeof(TapeEvent)))),
-      slots_(reinterpret_cast<Slot*>(reserve_huge_page_memory(slot_count_ * sizeof(Slot)))) {}
+    : max_capacity_(max_bytes / kBytesPerEvent),
+      events_(
+          reinterpret_cast<TapeEvent*>(reserve_growing_memory(max_capacity_ * sizeof(TapeEvent)))),
+      slots_(reinterpret_cast<Slot*>(
+          reserve_growing_memory(max_capacity_ / kEventsPerSlot * sizeof(Slot)))) {}
 
-std::optional<uint64_t> TapeStore::add_tape(TapeSpan events, std::span<const Key> keys) {
+std::optional<uint64_t> TapeStore::add_tape(TapeSpan events, std::span<const Key> keys,
+                                            uint64_t preferred_bytes) {
   const uint64_t size = events.size() + 1;
-  if (size > capacity_ / kMinTapeCount) return std::nullopt;
-  if (end_offset_ % capacity_ + size > capacity_)
-    end_offset_ += capacity_ - end_offset_ % capacity_;
+  if (size > max_capacity_ / kMinTapeCount) return std::nullopt;
+  const uint64_t capacity =
+      std::max({preferred_bytes / kBytesPerEvent, kMinPreferredTapeCount * size, used_count_});
+  const uint64_t index = allocate_events(size, std::min(capacity, max_capacity_));
+  *std::ranges::copy(events, events_ + index).out = {TapeEvent::kEnd, 0, 0};
   const uint64_t offset = end_offset_;
-  end_offset_ += size;
-  *std::ranges::copy(events, events_ + offset % capacity_).out = {TapeEvent::kEnd, 0, 0};
-  const auto is_overwritten = [&](OffsetRange tape) {
-    return tape.begin + capacity_ < end_offset_;
-  };
-  if (!tapes_.empty() && is_overwritten(tapes_[tapes_.size() / 4])) {
-    std::erase_if(tapes_, is_overwritten);
-  }
-  tapes_.push_back({offset, end_offset_});
-  for (const auto [hash, index] : keys) {
-    slots_[hash & (slot_count_ - 1)] = std::bit_cast<Slot>(
-        (hash >> kTagShift << kTagShift) | (offset + index) % (uint64_t{1} << kTagShift));
+  tapes_.push_back({{offset, end_offset_ += size}, index});
+  grow_index();
+  for (const Key& key : keys) {
+    slots_[key.hash & (slot_count_ - 1)] = std::bit_cast<Slot>(
+        (key.hash >> kTagShift << kTagShift) | (offset + key.index) % (uint64_t{1} << kTagShift));
   }
   return offset;
+}
+
+uint64_t TapeStore::allocate_events(uint64_t size, uint64_t capacity) {
+  const auto drop_tapes = [&](uint64_t end_index) {
+    while (!tapes_.empty() && AddressRange{next_index_, end_index}.contains(tapes_.front().index)) {
+      tapes_.pop_front();
+    }
+  };
+  if (next_index_ + size > capacity) {
+    drop_tapes(max_capacity_);
+    next_index_ = 0;
+  }
+  drop_tapes(next_index_ + size);
+  used_count_ = std::max(used_count_, next_index_ + size);
+  return std::exchange(next_index_, next_index_ + size);
+}
+
+// Both halves of a doubled index have all its keys.
+void TapeStore::grow_index() {
+  const uint64_t event_count =
+      std::min(std::max(2 * used_count_, kMinIndexedEventCount), max_capacity_);
+  for (; 2 * slot_count_ * kEventsPerSlot <= event_count; slot_count_ *= 2) {
+    std::copy_n(slots_, slot_count_, slots_ + slot_count_);
+  }
 }
 
 std::optional<TapeStore::Position> TapeStore::find_position(uint64_t hash,
                                                             const TapeEvent& event) const {
   const Slot slot = slots_[hash & (slot_count_ - 1)];
   if (slot.tag != hash >> kTagShift) return std::nullopt;
-  const auto tape = std::ranges::upper_bound(tapes_, uint64_t{slot.offset}, {}, &OffsetRange::end);
-  if (tape == tapes_.end() || !tape->contains(slot.offset) ||
-      tape->begin + capacity_ < end_offset_) {
-    return std::nullopt;
-  }
-  const TapeEvent* begin = events_ + tape->begin % capacity_;
-  const Position position{begin, begin + (slot.offset - tape->begin), begin + tape->size() - 1,
-                          tape->begin};
+  const auto tape = std::ranges::upper_bound(tapes_, uint64_t{slot.offset}, {},
+                                             [](const Tape& other) { return other.offsets.end; });
+  if (tape == tapes_.end() || !tape->offsets.contains(slot.offset)) return std::nullopt;
+  const TapeEvent* begin = events_ + tape->index;
+  const Position position{begin, begin + (slot.offset - tape->offsets.begin),
+                          begin + tape->offsets.size() - 1, tape->offsets.begin};
   return *position.event == event ? std::optional(position) : std::nullopt;
 }
 
 bool TapeStore::is_old(const Position& position) const {
-  const uint64_t distance =
-      (position.begin - events_ + capacity_ - end_offset_ % capacity_) % capacity_;
-  return distance < capacity_ / 4;
+  const uint64_t first_offset = tapes_.front().offsets.begin;
+  return first_offset != 0 && position.tape_id - first_offset < (end_offset_ - first_offset) / 4;
 }
 
 }  // namespace heddle::runtime

@@ -2,8 +2,8 @@
 // only suggests positions, so it may forget or confuse its keys.
 #pragma once
 
+#include <deque>
 #include <optional>
-#include <vector>
 
 #include "runtime/host/machine/tape/tape_event.h"
 
@@ -20,40 +20,49 @@ class TapeStore {
     const TapeEvent* begin;  // Of the tape.
     const TapeEvent* event;
     const TapeEvent* end;  // The tape's kEnd.
-    uint64_t tape_id;      // Never used again.
+    uint64_t tape_id;      // Above those of all earlier tapes.
   };
 
   explicit TapeStore(uint64_t max_bytes);
 
-  // Invalidates all Positions. Drops the oldest tapes, and returns the ID of the new one unless
-  // it is too long.
-  std::optional<uint64_t> add_tape(TapeSpan events, std::span<const Key> keys);
+  // Invalidates all Positions. Returns the ID of the new tape unless it is too long. The store
+  // grows up to `preferred_bytes`, or until a few such tapes fit, and then drops the oldest ones.
+  std::optional<uint64_t> add_tape(TapeSpan events, std::span<const Key> keys,
+                                   uint64_t preferred_bytes);
 
   // Returns the position that was last added with `hash`, if it has `event`.
   std::optional<Position> find_position(uint64_t hash, const TapeEvent& event) const;
   void prefetch_slot(uint64_t hash) const { __builtin_prefetch(&slots_[hash & (slot_count_ - 1)]); }
-  // Whether the tape of `position` is in the part of the buffer that is overwritten next.
+  // Whether the tape of `position` is among those that are overwritten next.
   bool is_old(const Position& position) const;
 
   uint64_t get_size_bytes() const {
-    return std::min(end_offset_, capacity_) * sizeof(TapeEvent) + slot_count_ * sizeof(Slot);
+    return used_count_ * sizeof(TapeEvent) + slot_count_ * sizeof(Slot);
   }
 
  private:
-  // An offset counts the events that were ever added, and the elements skipped at the buffer's end.
-  using OffsetRange = AddressRange;
-
+  // An offset counts the events that were ever added. The ID of a tape is that of its first event.
   struct Slot {
     uint64_t offset : 48;
     uint64_t tag : 16;
   };
 
-  const uint64_t capacity_;  // In events.
-  const uint64_t slot_count_;
+  struct Tape {
+    AddressRange offsets;
+    uint64_t index;  // In events_.
+  };
+
+  // Returns the index of `size` elements of events_ that no tape uses.
+  uint64_t allocate_events(uint64_t size, uint64_t capacity);
+  void grow_index();
+
+  const uint64_t max_capacity_;  // In events.
   TapeEvent* const events_;
   Slot* const slots_;
-  std::vector<OffsetRange>
-      tapes_;  // The oldest first. Those that are overwritten are removed late.
+  uint64_t used_count_ = 0;  // The elements of events_ that were ever written.
+  uint64_t slot_count_ = 1;
+  std::deque<Tape> tapes_;  // The oldest first.
+  uint64_t next_index_ = 0;
   uint64_t end_offset_ = 0;
 };
 
