@@ -145,7 +145,7 @@ class ConflictFinderTest : public testing::TestWithParam<int> {
   std::deque<Segment> segments_;
   std::deque<uint64_t> stack_pointers_;
   StepLog log_{undo_log_};
-  ConflictFinder finder_;
+  ConflictFinder finder_{arena_};
   std::vector<Step> steps_;
 };
 

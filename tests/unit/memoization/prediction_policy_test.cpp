@@ -5,31 +5,48 @@
 namespace heddle::runtime {
 namespace {
 
-// Returns the share of schedules that use prediction. Every second prediction is confirmed, and
-// saves an unrecorded walk of 1,000 ticks.
-double measure_enabled_share(uint64_t recorded_tick_count) {
-  constexpr int kScheduleCount = 100'000;
-  constexpr uint64_t kStepCount = 100;
-  PredictionPolicy policy;
+constexpr uint64_t kStepCount = 100;
+
+struct Workload {
+  int confirmed_percent;  // Of the predictions.
+  int repeated_percent;   // Of the schedules, those with the segments of an earlier one.
+};
+
+// Returns the share of schedules that use prediction. One costs a third of an execution.
+double measure_enabled_share(PredictionPolicy& policy, Workload workload, int schedule_count) {
+  static uint64_t unique_hash = 0;
   int enabled_count = 0;
-  for (int index = 0; index < kScheduleCount; ++index) {
-    if (!policy.is_enabled()) {
-      policy.note_execution({1000, kStepCount}, 0);
-      continue;
+  for (int index = 0; index < schedule_count; ++index) {
+    const int percentile = index * 37 % 100;
+    if (policy.is_enabled()) {
+      ++enabled_count;
+      const bool is_confirmed = percentile < workload.confirmed_percent;
+      policy.note_prediction({is_confirmed ? 1000U : 200U, kStepCount}, is_confirmed);
+      if (is_confirmed) continue;
     }
-    const bool is_confirmed = ++enabled_count % 2 == 0;
-    policy.note_prediction({100, kStepCount}, is_confirmed);
-    if (!is_confirmed) policy.note_execution({recorded_tick_count, kStepCount}, 0);
+    const uint64_t segments_hash = percentile < workload.repeated_percent ? 1 : unique_hash += 2;
+    policy.note_execution({3000, kStepCount}, 0, segments_hash);
   }
-  return static_cast<double>(enabled_count) / kScheduleCount;
+  return static_cast<double>(enabled_count) / schedule_count;
 }
 
 TEST(PredictionPolicyTest, StaysEnabledIfPredictionsRepayRecording) {
-  EXPECT_GT(measure_enabled_share(1300), 0.98);
+  PredictionPolicy policy;
+  EXPECT_EQ(measure_enabled_share(policy, {50, 60}, 100'000), 1);
 }
 
-TEST(PredictionPolicyTest, IsDisabledIfRecordingCostsMoreThanPredictionsSave) {
-  EXPECT_LT(measure_enabled_share(3000), 0.1);
+TEST(PredictionPolicyTest, RunsOnlyTrialsIfRecordingCostsMoreThanPredictionsSave) {
+  PredictionPolicy policy;
+  const double share = measure_enabled_share(policy, {5, 90}, 100'000);
+  EXPECT_GT(share, 0.01);
+  EXPECT_LT(share, 0.2);
+}
+
+TEST(PredictionPolicyTest, RunsNoTrialUntilSchedulesRepeatTheirSegments) {
+  PredictionPolicy policy;
+  measure_enabled_share(policy, {0, 0}, 50);
+  EXPECT_EQ(measure_enabled_share(policy, {10, 10}, 10'000), 0);
+  EXPECT_GT(measure_enabled_share(policy, {80, 80}, 1000), 0.95);
 }
 
 }  // namespace

@@ -1,7 +1,11 @@
 // The happens-before relation of the C++20 memory model, as vector clocks.
 #pragma once
 
+#include <immintrin.h>
+
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <utility>
 
 #include "runtime/host/support/undo_log.h"
@@ -14,6 +18,23 @@ struct VectorClock {
   uint64_t size = 0;  // A multiple of 8.
 
   uint32_t get_time(ThreadId thread) const { return thread < size ? values[thread] : 0; }
+
+  // Calls visit(thread) for each thread that has another time in `other`, lowest first.
+  void for_each_difference(const VectorClock& other, auto visit) const {
+    const auto load_times = [](const VectorClock& clock, uint64_t index) {
+      return index < clock.size
+                 ? _mm256_loadu_si256(reinterpret_cast<const __m256i*>(clock.values + index))
+                 : __m256i{};
+    };
+    for (uint64_t index = 0; index < std::max(size, other.size); index += 8) {
+      const __m256i is_equal =
+          _mm256_cmpeq_epi32(load_times(*this, index), load_times(other, index));
+      for (uint32_t lanes = _mm256_movemask_ps(_mm256_castsi256_ps(is_equal)) ^ 0xff; lanes != 0;
+           lanes &= lanes - 1) {
+        visit(static_cast<ThreadId>(index + std::countr_zero(lanes)));
+      }
+    }
+  }
 };
 
 // `order` is a std::memory_order.

@@ -193,10 +193,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     }
     if (result.summary.status != ScheduleStatus::kExecuted) return;
     machine_.offer_tape();
-    if (!predictor_.is_recording()) return;
-    const uint64_t start_ticks = __builtin_ia32_rdtsc();
     predictor_.certify_schedule();
-    policy_.note_certification(__builtin_ia32_rdtsc() - start_ticks);
   }
 
   bool has_unwatched_suspects() {
@@ -231,7 +228,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
       tick_count += run_steps(0, false, prefix, request, result = {}).tick_count;
     }
     const uint64_t miss_tick_count = machine_.get_miss_tick_count() - earlier_miss_tick_count;
-    policy_.note_execution({tick_count - miss_tick_count, step_count}, miss_tick_count);
+    policy_.note_execution({tick_count - miss_tick_count, step_count}, miss_tick_count,
+                           machine_.get_segments_hash());
     result.summary.is_reused = counters_[runtime_api::kHitCount] != hit_count;
   }
 

@@ -1,11 +1,16 @@
-// Decides from measured costs whether to record and predict schedules. Recording slows an executed
-// schedule, and a failed prediction is wasted, so a program with few equivalent schedules is faster
-// without both. Such a program still gets a trial whenever it has earned the cost of one.
+// Decides whether to record and predict schedules. Recording slows an executed schedule, and a
+// failed prediction is wasted, so a program with few equivalent schedules is faster without both.
+//
+// Two conditions must hold. Many recent schedules must have repeated the segments of an earlier
+// one, which is known without recording and bounds the share of predictions. And the measured
+// savings must have repaid the costs; a program without such credit gets a trial whenever it has
+// earned one.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <utility>
 
 namespace heddle::runtime {
 
@@ -17,83 +22,81 @@ class PredictionPolicy {
     uint64_t step_count;
   };
 
-  // Even a program with credit has a few unrecorded walks, which show the cost of recording.
-  bool is_enabled() const {
-    return is_enabled_ &&
-           (execution_count_ - kFirstCalibrationIndex) % kCalibrationPeriod >= kAveragedCount;
-  }
+  bool is_enabled() const { return has_credit_ && has_repetitions_; }
 
   void note_prediction(Cost cost, bool is_confirmed) {
-    const double saved_tick_count =
-        is_confirmed ? walk_tick_count_ * static_cast<double>(cost.step_count) / walk_step_count_
-                     : 0;
-    credit_tick_count_ += saved_tick_count - static_cast<double>(cost.tick_count);
+    credit_tick_count_ -= static_cast<double>(cost.tick_count);
+    if (!is_confirmed) return;
+    credit_tick_count_ += kAvoidedExecutionShare * execution_.estimate_ticks(cost.step_count);
+    prediction_.add_cost(cost);
+    update_repeated_share(true);
   }
 
-  void note_certification(uint64_t tick_count) {
-    credit_tick_count_ -= static_cast<double>(tick_count);
-  }
+  // `cost` excludes the misses. `segments_hash` is of the multiset of the schedule's segments.
+  void note_execution(Cost cost, uint64_t miss_tick_count, uint64_t segments_hash) {
+    const auto tick_count = static_cast<double>(cost.tick_count);
+    execution_.add_cost(cost);
+    credit_tick_count_ += kTrialShare * (tick_count + static_cast<double>(miss_tick_count));
+    if (is_enabled()) credit_tick_count_ -= estimate_recording_ticks(cost);
 
-  // `walk` is the cost of an executed schedule without its misses.
-  void note_execution(Cost walk, uint64_t miss_tick_count) {
-    const auto tick_count = static_cast<double>(walk.tick_count);
-    update_recording_share(walk);
-    const double recording_tick_count = is_enabled() ? recording_share_ * tick_count : 0;
-    walk_tick_count_ += (tick_count - recording_tick_count - walk_tick_count_) / kAveragedCount;
-    walk_step_count_ +=
-        (static_cast<double>(walk.step_count + 1) - walk_step_count_) / kAveragedCount;
-    credit_tick_count_ +=
-        kTrialShare * (tick_count + static_cast<double>(miss_tick_count)) - recording_tick_count;
-
-    const double trial_tick_count = kTrialWalkCount * walk_tick_count_;
+    const double trial_tick_count = kTrialExecutionCount * execution_.tick_count;
     if (++execution_count_ <= kAveragedCount) credit_tick_count_ = trial_tick_count;
-    credit_tick_count_ = std::min(credit_tick_count_, kMaxCreditWalkCount * walk_tick_count_);
-    is_enabled_ = credit_tick_count_ >= (is_enabled_ ? 0 : trial_tick_count);
+    credit_tick_count_ =
+        std::min(credit_tick_count_, kMaxCreditExecutionCount * execution_.tick_count);
+    has_credit_ = credit_tick_count_ >= (has_credit_ ? 0 : trial_tick_count);
+    uint64_t& slot = segments_hashes_[segments_hash % segments_hashes_.size()];
+    update_repeated_share(std::exchange(slot, segments_hash) == segments_hash);
   }
 
  private:
-  static constexpr double kMinRecordingShare = 0.25;  // Of a recorded walk.
-  static constexpr double kTrialShare = 0.02;         // Of all executed schedules.
-  static constexpr double kTrialWalkCount = 64;
-  static constexpr double kMaxCreditWalkCount = 2048;
   static constexpr uint64_t kAveragedCount = 32;
-  // Both count executed schedules.
-  static constexpr uint64_t kFirstCalibrationIndex = 256;
-  static constexpr uint64_t kCalibrationPeriod = 2048;
+  // Recording costs this share of a prediction of the same steps, and at most the second share of
+  // their execution.
+  static constexpr double kRecordingShareOfPrediction = 0.4;
+  static constexpr double kMaxRecordingShare = 0.2;
+  // An equivalent schedule would follow a tape more closely than the mean executed one.
+  static constexpr double kAvoidedExecutionShare = 0.8;
+  static constexpr double kTrialShare = 0.02;  // Of all executed schedules.
+  static constexpr double kTrialExecutionCount = 32;
+  static constexpr double kMaxCreditExecutionCount = 2048;
+  // For repeated_share_.
+  static constexpr double kStartShare = 0.45;
+  static constexpr double kStopShare = 0.3;
 
-  // Compares the first unrecorded walks with the recorded walks before them. Medians ignore the
-  // walks during which the process was descheduled.
-  void update_recording_share(Cost walk) {
-    const double step_cost =
-        static_cast<double>(walk.tick_count + 1) / static_cast<double>(walk.step_count + 1);
-    if (is_enabled()) {
-      recorded_step_costs_[execution_count_ % kAveragedCount] = step_cost;
-      unrecorded_count_ = 0;
-    } else if (unrecorded_count_ < kAveragedCount) {
-      unrecorded_step_costs_[unrecorded_count_++] = step_cost;
-      if (unrecorded_count_ < kAveragedCount) return;
-      recording_share_ = std::max(kMinRecordingShare, 1 - find_median(unrecorded_step_costs_) /
-                                                              find_median(recorded_step_costs_));
+  // A moving average.
+  struct MeanCost {
+    double tick_count = 0;
+    double step_count = 0;
+
+    void add_cost(Cost cost) {
+      tick_count += (static_cast<double>(cost.tick_count) - tick_count) / kAveragedCount;
+      step_count += (static_cast<double>(cost.step_count + 1) - step_count) / kAveragedCount;
     }
+    double estimate_ticks(uint64_t count) const {
+      return step_count != 0 ? tick_count * static_cast<double>(count) / step_count : 0;
+    }
+  };
+
+  double estimate_recording_ticks(Cost cost) const {
+    const double max_tick_count = kMaxRecordingShare * static_cast<double>(cost.tick_count);
+    if (prediction_.step_count == 0) return max_tick_count;
+    return std::min(max_tick_count,
+                    kRecordingShareOfPrediction * prediction_.estimate_ticks(cost.step_count));
   }
 
-  using StepCosts = std::array<double, kAveragedCount>;  // Ticks per step, of one walk each.
-
-  static double find_median(StepCosts costs) {
-    std::ranges::nth_element(costs, costs.begin() + kAveragedCount / 2);
-    return costs[kAveragedCount / 2];
+  void update_repeated_share(bool is_repeated) {
+    repeated_share_ += ((is_repeated ? 1 : 0) - repeated_share_) / kAveragedCount;
+    has_repetitions_ = repeated_share_ >= (has_repetitions_ ? kStopShare : kStartShare);
   }
 
-  double recording_share_ = kMinRecordingShare;
-  StepCosts recorded_step_costs_{};
-  StepCosts unrecorded_step_costs_{};
-  uint64_t unrecorded_count_ = 0;  // Since the last recorded walk, up to kAveragedCount.
-  bool is_enabled_ = true;
+  bool has_credit_ = true;
+  bool has_repetitions_ = true;
   uint64_t execution_count_ = 0;
   double credit_tick_count_ = 0;
-  // Moving averages of a walk without recording.
-  double walk_tick_count_ = 0;
-  double walk_step_count_ = 1;
+  double repeated_share_ = 1;  // A moving average.
+  MeanCost execution_;
+  MeanCost prediction_;                           // Of the confirmed ones.
+  std::array<uint64_t, 4096> segments_hashes_{};  // Of recent executed schedules.
 };
 
 }  // namespace heddle::runtime

@@ -12,10 +12,6 @@ class SequenceHash {
     value_ = {mix_bits(value_.low ^ hash.low, 0x9e3779b97f4a7c15),
               mix_bits(value_.high + hash.high, 0xd6e8feb86659fd93)};
   }
-  void add_double_word(unsigned __int128 value) {
-    add_word(static_cast<uint64_t>(value));
-    add_word(static_cast<uint64_t>(value >> 64));
-  }
 
   const ContentHash& get_value() const { return value_; }
 

@@ -65,6 +65,7 @@ class MemoizingMachine final : public Machine {
   void roll_back(Position position);
   // Call at the end of a schedule in which the race filter has suspected only watched granules.
   void offer_tape() { follower_->offer_tape(); }
+  uint64_t get_segments_hash() const { return follower_->get_segments_hash(); }
 
   uint64_t get_miss_tick_count() const {
     return counters_[runtime_api::kRunTicks] + counters_[runtime_api::kRecordTicks];

@@ -99,18 +99,26 @@ inline bool is_fault(const Request& request) {
          request.value != SIGABRT;
 }
 
+struct AccessedPart;
 struct SavedAccess;
 struct SegmentEntry;
 struct SegmentSummary;
 struct TrackedWrite;
 
 // What the PredictingMachine knows of one SegmentEntry. It outlasts the entry's eviction.
-struct SegmentOutline {
+struct alignas(kLineSize) SegmentOutline {
   const SegmentSummary* summary;
+  // These two are copies from `summary`, which an executed schedule then need not load.
+  ContentHash hash;
+  uint64_t* last_written_value;
   const TrackedWrite* writes;
-  uint32_t tracked_word_count;      // When `writes` was listed.
-  const SegmentEntry* entry;        // Null once it is evicted.
+  uint32_t tracked_word_count;  // When `writes` was listed.
+  // The ConflictFinder lists these parts at its first use of the segment.
+  mutable uint32_t accessed_part_count;
+  mutable const AccessedPart* accessed_parts;
   const SegmentOutline* successor;  // Of the segment that followed this one last, or null.
+
+  const SegmentEntry* entry;                    // Null once it is evicted.
   std::span<const SavedAccess> saved_accesses;  // Empty unless they were saved at the eviction.
 
   struct Unlinker {

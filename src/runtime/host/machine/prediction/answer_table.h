@@ -47,9 +47,11 @@ class AnswerTable {
 
   // `previous` is the thread's last answer, or null. Returns null if the call is unknown.
   Answer* find_answer(const Answer* previous, uint64_t key) const {
-    Answer* successor = previous != nullptr ? previous->first_successor : nullptr;
-    if (successor != nullptr && successor->key == key) [[likely]] {
-      return successor;
+    if (previous != nullptr) [[likely]] {
+      Answer* successor = previous->first_successor;
+      if (successor == nullptr || successor->key == key) [[likely]] {
+        return successor;
+      }
     }
     const auto entry = other_successors_.find(key);
     return entry != other_successors_.end() ? entry->second : nullptr;

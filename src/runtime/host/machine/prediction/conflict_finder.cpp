@@ -7,6 +7,16 @@ namespace {
 
 constexpr int64_t kBudgetPerWindow = 1 << 14;
 constexpr int64_t kBudgetPerStep = 256;
+// Any further AccessedPart of a segment is that of a region.
+constexpr size_t kMaxLinePartCount = 32;
+constexpr ptrdiff_t kPrefetchedStepCount = 3;
+
+void prefetch_parts(std::span<const LoggedAccess> accesses) {
+  for (const LoggedAccess& access : accesses) {
+    if (access.kind != LoggedAccess::Kind::kSegment) continue;
+    prefetch_bytes(access.outline->accessed_parts, 3 * kLineSize);
+  }
+}
 
 }  // namespace
 
@@ -98,6 +108,51 @@ void ConflictFinder::for_each_region_access(const LoggedAccess& access, auto vis
   }
 }
 
+bool ConflictFinder::list_accessed_parts(const SegmentOutline& outline) {
+  constexpr int kMaxListedPageCount = 4;
+  if (outline.entry == nullptr && outline.saved_accesses.empty()) return false;
+  parts_.clear();
+  const auto add_members = [&](uint64_t number, uint64_t is_region, bool is_write,
+                               uint64_t members) {
+    auto part = std::ranges::find_if(parts_, [&](const AccessedPart& other) {
+      return other.number == number && other.is_region == is_region;
+    });
+    if (part == parts_.end()) part = parts_.insert(part, {number, is_region});
+    part->members[is_write] |= members;
+  };
+  for_each_region_access(
+      outline, [&](uint64_t region, uint64_t pages, bool is_write, auto get_bytes) {
+        if (std::popcount(pages) > kMaxListedPageCount || parts_.size() > kMaxLinePartCount) {
+          return add_members(region, 1, is_write, pages);
+        }
+        for_each_page(region, pages, [&](uint64_t page) {
+          add_members(page, 0, is_write, get_bytes(page).lines);
+        });
+      });
+  outline.accessed_parts = outline_arena_.store_array<AccessedPart>(parts_).data();
+  outline.accessed_part_count = parts_.size();
+  return true;
+}
+
+inline bool ConflictFinder::may_conflict(const SegmentOutline& outline) {
+  if (outline.accessed_parts == nullptr && !list_accessed_parts(outline)) return true;
+  uint64_t common = 0;
+  for (const AccessedPart& part : std::span(outline.accessed_parts, outline.accessed_part_count)) {
+    const RegionState& region =
+        regions_[part.is_region != 0 ? part.number : get_region(part.number)];
+    if (region.window_number != window_number_) continue;
+    for (size_t index = 0; index < region.lists.size(); ++index) {
+      const uint64_t members = part.members[1] | (index != 0 ? part.members[0] : 0);
+      if (part.is_region != 0) {
+        common |= members & region.pages[index];
+      } else if ((region.pages[index] & get_page_bit(part.number)) != 0) {
+        common |= members & region.lists[index][part.number % kPagesPerRegion].lines;
+      }
+    }
+  }
+  return common != 0;
+}
+
 void ConflictFinder::store_accesses(const WindowStep& step) {
   const auto store_pages = [&](uint64_t number, uint64_t pages, bool is_write, auto get_bytes) {
     if ((budget_ -= std::popcount(pages)) < 0) return;
@@ -135,7 +190,11 @@ void ConflictFinder::compare_accesses(const WindowStep& step) {
       });
     }
   };
-  for (const LoggedAccess& access : step.accesses) for_each_region_access(access, compare_pages);
+  for (const LoggedAccess& access : step.accesses) {
+    if (access.kind != LoggedAccess::Kind::kSegment || may_conflict(*access.outline)) {
+      for_each_region_access(access, compare_pages);
+    }
+  }
 }
 
 int64_t ConflictFinder::mark_swapped_steps() {
@@ -167,6 +226,8 @@ bool ConflictFinder::check_window() {
   arena_.reuse_memory();
   budget_ = kBudgetPerWindow + kBudgetPerStep * std::ssize(window_);
   for (const WindowStep& step : window_) {
+    if (&window_.back() - &step >= kPrefetchedStepCount)
+      prefetch_parts((&step)[kPrefetchedStepCount].accesses);
     if (step.is_swapped_with_earlier) compare_accesses(step);
     if (step.is_swapped_with_later) store_accesses(step);
     if (budget_ < 0) return true;

@@ -18,11 +18,21 @@ struct SavedAccess {
   uint64_t mask;
 };
 
+// The lines of a page, or the pages of a region, that a segment reads and that it writes.
+struct AccessedPart {
+  uint64_t number : 63;
+  uint64_t is_region : 1;
+  std::array<uint64_t, 2> members;  // By whether they are written.
+};
+
 // Returns a superset of the bytes that `entry` reads and writes, which outlasts the entry.
 std::span<const SavedAccess> save_accesses(const SegmentEntry& entry, Arena& arena);
 
 class ConflictFinder {
  public:
+  // `outline_arena` must outlive the outlines.
+  explicit ConflictFinder(Arena& outline_arena) : outline_arena_(outline_arena) {}
+
   // `last_part` ends the executed schedule. get_new_index(ThreadStep) must be a permutation of its
   // step indexes. The result is also true if a swapped segment has neither an entry nor saved
   // accesses, or if the comparison would cost more than executing the window.
@@ -81,10 +91,16 @@ class ConflictFinder {
   void for_each_region_access(const LoggedAccess& access, auto visit);
   void for_each_region_access(AddressRange range, bool is_write, auto visit);
   static void for_each_region_access(const SegmentOutline& outline, auto visit);
+  // Returns false if `outline` has neither an entry nor saved accesses.
+  bool list_accessed_parts(const SegmentOutline& outline);
+  // Returns false if the segment is certain to conflict with no stored access.
+  bool may_conflict(const SegmentOutline& outline);
   void store_accesses(const WindowStep& step);
   void compare_accesses(const WindowStep& step);
   void compare_bytes(const AccessList& list, const ByteSet& bytes, uint32_t rank);
 
+  Arena& outline_arena_;
+  std::vector<AccessedPart> parts_;  // During list_accessed_parts.
   std::vector<WindowStep> window_;
   uint64_t window_number_ = 0;
   // The comparisons and stored accesses that the window may still use. Negative after a conflict.

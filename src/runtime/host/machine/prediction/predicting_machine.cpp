@@ -17,9 +17,26 @@ enum CallTag : uint64_t {
   kWriteTag = uint64_t{6} << 56,
   kSegmentTag = uint64_t{7} << 56,
   kGuardTag = uint64_t{8} << 56,
+  kValueTag = uint64_t{9} << 56,
+  kAccessTag = uint64_t{10} << 56,
 };
 
 constexpr int kSizeShift = 48;
+
+// `hint` only helps to select an answer, for which the lower half of the hash is the key.
+void add_hinted_word(SequenceHash& calls, uint64_t word, uint64_t hint) {
+  calls.add_hash({word + hint, word});
+}
+
+void add_value(SequenceHash& calls, uint64_t tagged_word, Word value) {
+  const auto low = static_cast<uint64_t>(value);
+  if (const auto high = static_cast<uint64_t>(value >> 64); high != 0) {
+    calls.add_word(kValueTag);
+    calls.add_word(high);
+  }
+  calls.add_word(tagged_word);
+  calls.add_word(low);
+}
 
 const SegmentResult kFailedPrediction{.request = {{.service = Service::kNeedsReplay}}};
 
@@ -84,13 +101,13 @@ void PredictingMachine::add_changed_clock(ThreadState& state) {
   }
   const VectorClock& clock = happens_before_.get_clock(thread);
   if (clock.values == state.clock.values) return;
-  for (ThreadId other = 0; other < std::max(clock.size, state.clock.size); ++other) {
+  clock.for_each_difference(state.clock, [&](ThreadId other) {
+    if (other == thread) return;
     const uint32_t time = clock.get_time(other);
-    if (time == state.clock.get_time(other) || other == thread) continue;
-    state.calls.add_word(kClockTag | uint64_t{other} << 32 | time);
-    state.calls.add_word(time < threads_[other].time ? logs_[other].histories[time]
-                                                     : threads_[other].calls.get_value().low);
-  }
+    const uint64_t history = time < threads_[other].time ? logs_[other].histories[time]
+                                                         : threads_[other].calls.get_value().low;
+    add_hinted_word(state.calls, kClockTag | uint64_t{other} << 32 | time, history);
+  });
   state.clock = clock;
 }
 
@@ -126,10 +143,10 @@ const SegmentResult& PredictingMachine::run_segment(ThreadId thread, const Conte
   if (!is_recording_) return run_real_segment(thread, context, reply);
   ThreadState& state = get_state();
   add_clock(state);
-  if (state.last_segment == nullptr || context != state.last_segment->result.context) {
+  if (state.last_result == nullptr || context != state.last_result->context) {
     state.calls.add_hash(hash_content(&context, sizeof context));
   }
-  state.calls.add_double_word(reply ^ Word{kSegmentTag} << 64);
+  add_value(state.calls, kSegmentTag, reply);
   return is_predicted_ ? predict_segment(state) : execute_segment(state, context, reply);
 }
 
@@ -151,13 +168,11 @@ inline const SegmentResult& PredictingMachine::run_real_segment(ThreadId thread,
   return result;
 }
 
-// A prediction mostly waits for memory, so the next two segments are fetched during this step.
-inline void PredictingMachine::note_outline(SegmentOutline& outline) {
+// A step mostly waits for memory, so the next two outlines are fetched during this one.
+inline void PredictingMachine::link_outline(SegmentOutline& outline) {
   if (last_outline_ != nullptr) last_outline_->successor = &outline;
   last_outline_ = &outline;
-  if (outline.successor == nullptr) return;
-  prefetch_bytes(outline.successor->summary, sizeof(SegmentSummary));
-  __builtin_prefetch(outline.successor->successor);
+  if (outline.successor != nullptr) __builtin_prefetch(outline.successor->successor);
 }
 
 inline const SegmentResult& PredictingMachine::predict_segment(ThreadState& state) {
@@ -166,11 +181,14 @@ inline const SegmentResult& PredictingMachine::predict_segment(ThreadState& stat
   });
   if (answer == nullptr) return kFailedPrediction;
   SegmentOutline& outline = *answer->segment.outline;
-  note_outline(outline);
+  link_outline(outline);
+  if (outline.successor != nullptr)
+    prefetch_bytes(outline.successor->summary, sizeof(SegmentResult));
   prefetch_bytes(answer + 8, 2 * kLineSize);  // Successive answers are mostly adjacent.
   if (outline.writes != nullptr) words_.apply_segment_writes(outline.writes, answer->key);
-  state.last_segment = outline.summary;
-  state.calls.add_hash(outline.summary->hash);
+  state.last_result = &outline.summary->result;
+  state.last_written_value = outline.last_written_value;
+  state.calls.add_hash(outline.hash);
   return outline.summary->result;
 }
 
@@ -186,14 +204,16 @@ const SegmentResult& PredictingMachine::execute_segment(ThreadState& state, cons
     return result;
   }
   SegmentOutline& outline = get_outline(*entry, result);
-  note_outline(outline);
+  link_outline(outline);
   list_tracked_writes(segments_[schedule_.segment_count++] = {{schedule_.thread, state.step_count},
                                                               entry,
                                                               &store_answer(state, outline),
                                                               &outline,
                                                               protection_change});
-  state.last_segment = outline.summary;
-  state.calls.add_hash(outline.summary->hash);
+  // Both have the same context and request, and the entry's are in the CPU's cache.
+  state.last_result = &result == &entry->result ? &result : &outline.summary->result;
+  state.last_written_value = outline.last_written_value;
+  state.calls.add_hash(outline.hash);
 
   step_log_.add_access({{.outline = &outline}, 0, LoggedAccess::Kind::kSegment});
   if (const PageRange pages = protection_change.pages; pages.size() != 0) {
@@ -207,13 +227,17 @@ SegmentOutline& PredictingMachine::get_outline(SegmentEntry& entry, const Segmen
   if (entry.outline != nullptr && &result == &entry.result) return *entry.outline;
   const SegmentSummary& summary = answers_.summarize_segment(schedule_.thread, result);
   if (entry.outline == nullptr || entry.outline->summary != &summary) {
-    entry.outline.reset(&arena_.store_object(SegmentOutline{&summary, nullptr, 0, &entry}));
+    entry.outline.reset(
+        &arena_.store_object(SegmentOutline{.summary = &summary,
+                                            .hash = summary.hash,
+                                            .last_written_value = summary.last_written_value,
+                                            .entry = &entry}));
   }
   return *entry.outline;
 }
 
 Answer& PredictingMachine::store_answer(ThreadState& state, SegmentOutline& outline) {
-  const MemoryImage& inputs = outline.entry->inputs;
+  const MemoryImage& inputs = real_machine_.get_last_segment().entry->inputs;
   // The segment has run, so this is wrong for bits that it has written without reading them. That
   // only makes a later prediction fail.
   const auto read_value = [&](const AnswerGuard& guard) {
@@ -221,7 +245,8 @@ Answer& PredictingMachine::store_answer(ThreadState& state, SegmentOutline& outl
     real_machine_.read_word(guard.word->address, TrackedWords::kWordSize, value);
     return inputs.overwrite_word({guard.word->address, guard.bit_mask}, value & guard.bit_mask);
   };
-  for (const ThreadState original_state = state;; state = original_state) {
+  for (const auto original = std::pair(state.calls, state.last_answer);;
+       std::tie(state.calls, state.last_answer) = original) {
     Answer& answer = *find_guarded_answer(state, read_value);
     const SegmentOutline* other = answer.segment.outline;
     if (other == &outline) return answer;
@@ -254,10 +279,10 @@ void PredictingMachine::list_tracked_writes(ExecutedSegment& segment) {
 bool PredictingMachine::read_word(uint64_t address, uint32_t size, Word& value) {
   if (!is_active()) return real_machine_.read_word(address, size, value);
   ThreadState& state = get_state();
-  state.calls.add_word(kReadTag ^ uint64_t{size} << kSizeShift ^ address);
-  if (state.last_segment != nullptr && address == state.last_segment->result.request.object) {
-    state.calls.add_word(*state.last_segment->last_written_value);
-  }
+  const bool has_hint =
+      state.last_result != nullptr && address == state.last_result->request.object;
+  add_hinted_word(state.calls, kReadTag ^ uint64_t{size} << kSizeShift ^ address,
+                  has_hint ? *state.last_written_value : 0);
   if (!kGuestMemory.contains(address) ||
       (!is_predicted_ && !real_machine_.read_word(address, size, value))) {
     schedule_.is_unpredictable = 1;
@@ -271,7 +296,7 @@ bool PredictingMachine::read_word(uint64_t address, uint32_t size, Word& value) 
     answer->value = std::bit_cast<decltype(answer->value)>(value);
     step_log_.add_range({address, address + size}, false);
   }
-  state.calls.add_double_word(value);
+  add_value(state.calls, kValueTag, value);
   return true;
 }
 
@@ -294,11 +319,10 @@ bool PredictingMachine::probe_word(uint64_t address, uint32_t size, Word& value)
 bool PredictingMachine::write_word(const WordWrite& write) {
   if (!is_active()) return real_machine_.write_word(write);
   ThreadState& state = get_state();
-  state.calls.add_word(kWriteTag ^ uint64_t{write.size} << kSizeShift ^ write.address);
-  state.calls.add_double_word(write.value);
-  if (state.last_segment != nullptr && write.address == state.last_segment->result.request.object) {
-    undo_log_.modify(*state.last_segment->last_written_value) =
-        combine_hashes(write.value, write.value >> 64);
+  add_value(state.calls, kWriteTag ^ uint64_t{write.size} << kSizeShift ^ write.address,
+            write.value);
+  if (state.last_result != nullptr && write.address == state.last_result->request.object) {
+    undo_log_.modify(*state.last_written_value) = combine_hashes(write.value, write.value >> 64);
   }
   if (!kGuestMemory.contains(write.address) ||
       (!is_predicted_ && !real_machine_.write_word(write))) {
@@ -317,7 +341,13 @@ void PredictingMachine::note_checked_access(const PageAccess& access) {
   if (!is_active()) return;
   ThreadState& state = get_state();
   add_clock(state);
-  state.calls.add_hash(hash_access(access));
+  if (access.bytes.masks != nullptr && std::has_single_bit(access.bytes.lines)) {
+    state.calls.add_word(kAccessTag | access.get_line_bounds().begin |
+                         static_cast<uint64_t>(access.kind));
+    state.calls.add_word(*access.bytes.masks);
+  } else {
+    state.calls.add_hash(hash_access(access));
+  }
   // The filter does not record the end of a frame, so it leaves later accesses unordered with it.
   if (!is_predicted_ && kThreadAreas.get_range().contains(uint64_t{access.page} * kPageSize)) {
     step_log_.add_range(access.get_bounds(), are_conflicting(access.kind, AccessKind::kRead));

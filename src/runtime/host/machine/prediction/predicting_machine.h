@@ -67,7 +67,9 @@ class PredictingMachine final : public Machine {
   struct ThreadState {
     SequenceHash calls;
     Answer* last_answer;
-    const SegmentSummary* last_segment;
+    // Of the thread's last segment, or null.
+    const SegmentResult* last_result;
+    uint64_t* last_written_value;
     uint32_t step_count;
     // `calls` includes these two.
     uint32_t time;
@@ -131,7 +133,7 @@ class PredictingMachine final : public Machine {
   const SegmentResult& run_real_segment(ThreadId thread, const Context& context, Word reply);
   const SegmentResult& predict_segment(ThreadState& state);
   const SegmentResult& execute_segment(ThreadState& state, const Context& context, Word reply);
-  void note_outline(SegmentOutline& outline);
+  void link_outline(SegmentOutline& outline);
   SegmentOutline& get_outline(SegmentEntry& entry, const SegmentResult& result);
   Answer& store_answer(ThreadState& state, SegmentOutline& outline);
   void list_tracked_writes(ExecutedSegment& segment);
@@ -156,7 +158,7 @@ class PredictingMachine final : public Machine {
   AnswerTable answers_{arena_};
   TrackedWords words_{real_machine_, undo_log_, arena_};
   StepLog step_log_{undo_log_};  // Of the executed steps.
-  ConflictFinder conflicts_;
+  ConflictFinder conflicts_{arena_};
   tsl::robin_map<uint64_t, const Certificate*> certificates_;
 };
 
