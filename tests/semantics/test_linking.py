@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from support.compiler import COMPILERS, compile_program
+from support.compiler import COMPILERS, compile_program, compile_text
 from support.executors import collect_exit_codes, explore_with_both_executors
 
 pytestmark = pytest.mark.parametrize("compiler", COMPILERS)
@@ -102,3 +102,23 @@ def test_loaded_library_never_passes_silently(client, tmp_path, compiler, instru
         assert "get_counter() == 2" in output
     else:
         assert "dlopen" in output or "increment_counter" in output
+
+
+@pytest.mark.parametrize(("is_required", "exit_code"), [(0, 0), (1, 3)])
+def test_library_that_is_not_linked_is_absent_and_named(client, compiler, is_required, exit_code):
+    binary = compile_text(
+        f"""
+        #include <assert.h>
+        #include <dlfcn.h>
+        #include <stddef.h>
+        int main(void) {{
+          assert(dlopen("libc.so.6", RTLD_NOW) != NULL && dlopen(NULL, RTLD_NOW) != NULL);
+          assert(dlopen("libqueried.so", RTLD_NOW | RTLD_NOLOAD) == NULL);
+          assert(dlopen("libz.so.1", RTLD_NOW) == NULL && dlerror() != NULL);
+          return {is_required};
+        }}""",
+        compiler=compiler,
+    )
+    report = client.run_command("run", "--", binary, exit_codes=(exit_code,)).stdout
+    assert "libz.so.1 (for dlopen, link against it)" in report
+    assert "libqueried" not in report
