@@ -7,6 +7,7 @@ import subprocess
 import pytest
 from selenium.webdriver.common.by import By
 
+from support.background_run import wait_until
 from support.client import Client, write_suite
 from support.compiler import compile_text
 from web.pages import read_texts, replace_responses
@@ -118,7 +119,8 @@ def test_dashboard_shows_1000_workers_with_unhealthy_ones_first(browser, dashboa
 def test_dashboard_shows_a_failed_request(browser, dashboard_url):
     browser.get(dashboard_url + "#runs/unknown")
     assert read_texts(browser, "#placeholder p") == ["no run has the ID unknown"]
-    assert read_texts(browser, "#error:not(:empty)") == ["Cannot update: no run has the ID unknown"]
+    expected = ["Cannot update: no run has the ID unknown"]
+    wait_until(lambda: read_texts(browser, "#error") == expected)
 
 
 def test_real_bug_has_a_timeline(browser, client, start_dashboard, tmp_path):
