@@ -47,6 +47,10 @@ struct BlockDescriptor {
 
   uint64_t get_block_size() const { return get_class_size(size_class); }
   bool is_large() const { return get_block_size() >= kLargeBlockSize; }
+  // A block that shares no page with another has equal pages whatever its neighbors hold.
+  uint64_t get_alignment() const {
+    return get_block_size() >= kPageSize ? kPageSize : kBlockHeaderSize;
+  }
   // An array of larger elements needs a wider red zone.
   uint64_t get_gap_size() const { return std::min<uint64_t>(get_block_size() / 64 * 16, 112); }
 };

@@ -32,8 +32,7 @@ uint64_t get_memory_limit() { return guest_configuration.settings.memory_limit_m
 uint64_t append_block(BlockDescriptor descriptor, ThreadRegion region, uint64_t& used_bytes,
                       uint64_t max_bytes) {
   ThreadHeap& heap = get_guest_thread().heap;
-  const uint64_t offset = align_up(used_bytes + sizeof(BlockHeader),
-                                   descriptor.is_large() ? kPageSize : kBlockHeaderSize);
+  const uint64_t offset = align_up(used_bytes + sizeof(BlockHeader), descriptor.get_alignment());
   used_bytes = offset + descriptor.get_block_size() + descriptor.get_gap_size();
   check_memory_limit(heap, used_bytes >= max_bytes);
   return region.get_slot(current_thread_id).begin + offset;

@@ -16,7 +16,7 @@ class BlockPool {
   BlockPool(ThreadId thread, uint32_t size_class)
       : begin_(kHeaps.get_slot(thread).begin + kPoolsOffset + size_class * kPoolSize) {
     const BlockDescriptor descriptor{.size_class = size_class};
-    const uint64_t alignment = descriptor.is_large() ? kPageSize : kBlockHeaderSize;
+    const uint64_t alignment = descriptor.get_alignment();
     first_block_ = align_up(begin_ + kFirstPoolBlockOffset, alignment);
     slot_size_ = align_up(
         descriptor.get_block_size() + descriptor.get_gap_size() + kBlockHeaderSize, alignment);

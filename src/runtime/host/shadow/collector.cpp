@@ -137,6 +137,7 @@ void AccessCollector::add_page(const TouchedPage& touched, const PageMarks& mark
     accesses_by_kind_[0].push_back({touched.page, AccessKind::kUseAfterFree});
   }
   status = {.is_watched = status.is_watched};
+  if ((marks.all_marks & kTouched) == 0 && touched.saved_bytes == nullptr) return;
   // Instrumented code is monitored if it cannot be identified. The accesses that it reports are
   // left to the race detector.
   if (monitor_marking == MonitorMarking::kExclusive) [[unlikely]] {

@@ -74,7 +74,18 @@ inline uint8_t get_marks(uint64_t address) {
   return (flag & kHasShadowMarks) != 0 ? flag | *get_shadow(address) : flag;
 }
 
-// Lists `page`. Before a write with the mark kWritten, add kPageWriteFlag to `page`.
+// Lists `page` for marks without kTouched, and leaves its bytes and its flag as they are.
+[[gnu::always_inline]] inline TouchedPage& list_page(uint64_t page) {
+  PageTracker& tracker = *page_tracker;
+  uint32_t& number = tracker.statuses[page].list_number;
+  if (number == 0) {
+    tracker.touched_pages[tracker.touched_page_count++] = {page, nullptr};
+    number = tracker.touched_page_count;
+  }
+  return tracker.touched_pages[number - 1];
+}
+
+// Lists and prepares `page`. Before a write with the mark kWritten, add kPageWriteFlag to `page`.
 extern "C" void heddle_touch_page(uint64_t page);
 inline constexpr uint64_t kPageWriteFlag = uint64_t{1} << 56;
 

@@ -47,12 +47,15 @@ void erase_written_marks(AddressRange range) {
 
 bool mark_range(AddressRange range, uint8_t marks) {
   invalidate_searches(range.begin, marks);
+  // Loading the bytes of a freed block would cost more than its marks.
+  const bool needs_bytes = !is_heap_event(marks) || page_tracker->prepare_page == nullptr;
   bool has_watched_page = false;
   for (uint64_t begin = range.begin; begin < range.end;) {
     const uint64_t page = begin / kPageSize;
     const uint64_t end = std::min(range.end, (page + 1) * kPageSize);
     // A callback reports an access to a watched page unless it finds its mark in the shadow.
-    const bool is_watched = touch_page(page, marks);
+    const bool is_watched = needs_bytes ? touch_page(page, marks)
+                                        : page_tracker->statuses[list_page(page).page].is_watched;
     if (is_watched || end - begin < kMinLongRangeSize) {
       mark_shadow_range({begin, end}, marks);
     } else {

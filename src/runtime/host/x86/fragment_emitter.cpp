@@ -42,6 +42,11 @@ std::vector<BlockIndex> lay_out_blocks(const Fragment& fragment) {
   return order;
 }
 
+// Returns the state that is dead after `operation`.
+StateSet get_later_free_state(const Block& block, const GuestOperation& operation) {
+  return &operation != &block.operations.back() ? (&operation)[1].free_state : 0;
+}
+
 class FragmentEmitter {
  public:
   FragmentEmitter(CodeCache& cache, CodeArea& area, const Fragment& fragment)
@@ -78,7 +83,8 @@ class FragmentEmitter {
       emit_mark_groups(cache_, area_, operation.mark_groups, operation.free_state);
       const Instruction& instruction = operation.instruction;
       if (instruction.flow != Flow::kHelper || &area_ != &cache_.optimized ||
-          !emit_scope_helper(cache_, rax_value, has_clear_vectors)) {
+          !emit_scope_helper(cache_, rax_value, get_later_free_state(block, operation),
+                             has_clear_vectors)) {
         emit_instruction(operation);
       }
       has_clear_vectors = keeps_vectors_clear(instruction, has_clear_vectors);

@@ -18,11 +18,11 @@ void emit_variable_tests(Assembler& main, uint64_t fallback) {
   emit_thread_area_test(main, kRcx, {kRdi});
   main.emit_branch(kNotZero, fallback);
   main.emit_load_address(kRcx, {kRdi});
+  main.emit_operation(kAnd, kRcx, kLineSize - 1);
+  main.emit_operation(kCompare, kRcx, kLineSize - sizeof(uint64_t) + 1);
+  main.emit_branch(kNotBelow, fallback);
+  main.emit_load_address(kRcx, {kRdi});
   main.emit_shift_right(kRcx, 6);
-  main.emit_load_address(kR8, {kRdi, sizeof(uint64_t) - 1});
-  main.emit_shift_right(kR8, 6);
-  main.emit_subtract(kR8, kRcx);
-  main.emit_branch(kNotZero, fallback);
   main.emit_operation(kCompare, Memory{kRcx}, kHasShadowMarks, 1);
   main.emit_branch(kNotZero, fallback);
 }
@@ -35,9 +35,9 @@ Memory get_sized_marks(CodeCache& cache, uint8_t marks) {
 }
 
 // As heddle_run_helper does after a helper that returns 0.
-void emit_register_clearing(Assembler& main, bool has_clear_vectors) {
+void emit_register_clearing(Assembler& main, StateSet dead_state, bool has_clear_vectors) {
   for (const Register reg : {kRax, kRcx, kRdx, kRsi, kRdi, kR8, kR9, kR10, kR11}) {
-    main.emit_clear(reg);
+    if ((dead_state & to_state(reg)) == 0) main.emit_clear(reg);
   }
   if (!has_clear_vectors) main.emit_vector_clearing();
 }
@@ -68,7 +68,8 @@ std::vector<bool> find_clear_vectors(const Fragment& fragment) {
   return are_clear;
 }
 
-bool emit_scope_helper(CodeCache& cache, uint64_t helper, bool has_clear_vectors) {
+bool emit_scope_helper(CodeCache& cache, uint64_t helper, StateSet dead_state,
+                       bool has_clear_vectors) {
   const bool ends_scope = helper == to_address(heddle_on_mark_ended_scope);
   if (!ends_scope && helper != to_address(heddle_on_unmark_frame_bytes)) return false;
   Assembler& main = cache.optimized.main;
@@ -86,7 +87,7 @@ bool emit_scope_helper(CodeCache& cache, uint64_t helper, bool has_clear_vectors
   main.emit_and_not(kRcx, shadow);
   main.emit_or(kRcx, get_sized_marks(cache, ends_scope ? kFreed : kAllocated));
   main.emit_store(shadow, kRcx);
-  emit_register_clearing(main, has_clear_vectors);
+  emit_register_clearing(main, dead_state, has_clear_vectors);
 
   CodeCache::emit_helper_call(cache.optimized.side,
                               cache.add_constant(to_address(heddle_run_helper)));

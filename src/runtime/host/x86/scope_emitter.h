@@ -13,7 +13,8 @@ bool keeps_vectors_clear(const Instruction& instruction, bool were_clear);
 std::vector<bool> find_clear_vectors(const Fragment& fragment);
 
 // Emits the call of the helper at `helper`, which rax holds. Returns false, and emits nothing,
-// unless it starts or ends a scope.
-bool emit_scope_helper(CodeCache& cache, uint64_t helper, bool has_clear_vectors);
+// unless it starts or ends a scope. `dead_state` is that after the call.
+bool emit_scope_helper(CodeCache& cache, uint64_t helper, StateSet dead_state,
+                       bool has_clear_vectors);
 
 }  // namespace heddle::runtime

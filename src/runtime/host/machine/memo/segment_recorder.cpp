@@ -131,7 +131,7 @@ void SegmentRecorder::record_accesses(std::span<const PageAccess> accesses, Segm
   for (const PageAccess& access : accesses)
     weight += access.page_count * get_filter_weight(access.bytes);
   individual_accesses_.clear();
-  bulk_accesses_.clear();
+  for (std::vector<PageAccess>& list : bulk_accesses_) list.clear();
   words_.clear();
   for (const PageAccess& access : accesses) {
     // The detector compares an access to another thread's stack with that thread's frames.
@@ -143,24 +143,29 @@ void SegmentRecorder::record_accesses(std::span<const PageAccess> accesses, Segm
       continue;
     }
     for (uint64_t page = access.page; page < access.get_pages().end; ++page) {
-      bulk_accesses_.push_back({page, access.kind, access.bytes});
+      bulk_accesses_[get_kind_index(access)].push_back({page, access.kind, access.bytes});
     }
   }
   entry.individual_accesses = individual_accesses_;
   entry.masks = words_;
 
-  std::ranges::sort(bulk_accesses_, {}, [&](const PageAccess& access) {
-    const uint64_t group =
-        get_region(access.page) * RegionAccesses::kKinds.size() + get_kind_index(access);
-    return group * kPagesPerRegion + access.page % kPagesPerRegion;
-  });
-  for (auto first = bulk_accesses_.begin(); first != bulk_accesses_.end();) {
-    const auto end = std::find_if(first, bulk_accesses_.end(), [&](const PageAccess& access) {
-      return get_region(access.page) != get_region(first->page);
-    });
-    RegionAccesses::encode_accesses({first, end}, words_);
+  // Each kind's accesses ascend by page, so those of the next region are at the start of each kind.
+  std::array<std::span<const PageAccess>, RegionAccesses::kKinds.size()> remaining;
+  std::ranges::copy(bulk_accesses_, remaining.begin());
+  while (true) {
+    uint64_t region = UINT64_MAX;
+    for (const auto& list : remaining) {
+      if (!list.empty()) region = std::min(region, get_region(list.front().page));
+    }
+    if (region == UINT64_MAX) break;
+    region_accesses_.clear();
+    for (auto& list : remaining) {
+      for (; !list.empty() && get_region(list.front().page) == region; list = list.subspan(1)) {
+        region_accesses_.push_back(list.front());
+      }
+    }
+    RegionAccesses::encode_accesses(region_accesses_, words_);
     entry.accesses.bulk.add_region(parts_.access_sets.intern_object(Encoding(words_)));
-    first = end;
   }
   entry.finish_entry();
 }

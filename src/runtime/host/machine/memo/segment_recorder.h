@@ -34,7 +34,8 @@ class SegmentRecorder {
   std::vector<LineImage> input_lines_;
   std::vector<LineImage> output_lines_;
   std::vector<PageAccess> individual_accesses_;
-  std::vector<PageAccess> bulk_accesses_;
+  std::array<std::vector<PageAccess>, RegionAccesses::kKinds.size()> bulk_accesses_;
+  std::vector<PageAccess> region_accesses_;
   std::vector<uint64_t> words_;
 };
 

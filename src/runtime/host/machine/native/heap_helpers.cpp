@@ -117,7 +117,8 @@ uint64_t heddle_on_mark_new_block(uint64_t pointer, BlockDescriptor descriptor,
   // An allocation is a write. For a large block, Service::kAllocatePages reports it.
   if (!descriptor.is_large()) mark_allocated({pointer, pointer + descriptor.size});
   // The previous block's red zone usually covers the header. Marking it again would be suspect.
-  if (descriptor.is_padded || descriptor.is_large() || is_first_block_of_region(block)) {
+  if (descriptor.is_padded || descriptor.get_alignment() == kPageSize ||
+      is_first_block_of_region(block)) {
     mark_allocated(get_left_red_zone(pointer));
     mark_red_zone(get_left_red_zone(pointer));
   }
