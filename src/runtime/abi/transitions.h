@@ -32,6 +32,7 @@ struct SegmentPartState {
   int64_t budget_at_allocator_call;
   uint64_t register_area;       // Where heddle_end_part saves the registers.
   int64_t stored_search_count;  // Negative once it has extended the part.
+  int64_t consecutive_free_count;
   bool is_divisible;
   // Whether the previous part ended long after the last call of the allocator.
   bool continues_computation;

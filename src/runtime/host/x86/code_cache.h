@@ -143,6 +143,17 @@ class CodeCache {
     cold.emit_indirect_jump(to_memory(block.jump_target));
   }
 
+  // Emits into `cold` what gives the guest the callee-saved registers that an exit has changed.
+  void emit_context_load() {
+    const Context& context = get_control_block().helper_context;
+    cold.emit_load(kRbx, to_memory(context.rbx));
+    cold.emit_load(kRbp, to_memory(context.rbp));
+    cold.emit_load(kR12, to_memory(context.r12));
+    cold.emit_load(kR13, to_memory(context.r13));
+    cold.emit_load(kR14, to_memory(context.r14));
+    cold.emit_load(kR15, to_memory(context.r15));
+  }
+
   CodeArea optimized{Assembler(get_part(0)), Assembler(get_part(1, 2))};
   CodeArea basic{Assembler(get_part(3, 3)), Assembler(get_part(6, 4))};
   Assembler cold{get_part(10, 5)};  // Calls of the host.

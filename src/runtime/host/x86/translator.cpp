@@ -220,9 +220,16 @@ uint64_t Translator::handle_access_limit(const TranslatorExit& exit, ScratchRegi
     defer_access_budget(kDivisibleAccessCount);
     return get_translation(exit.guest_address);
   }
+  dead_registers_.clear_dead_registers(exit.guest_address, block.helper_context, registers);
   registers.r10 = block.parts.register_area;
   registers.r11 = exit.guest_address;
-  return get_translation(to_address(heddle_end_part));
+  if (part_end_code_ == 0) {
+    const uint64_t target = get_translation(to_address(heddle_end_part));
+    part_end_code_ = cache_.cold.get_address();
+    cache_.emit_context_load();
+    cache_.cold.emit_jump(target);
+  }
+  return part_end_code_;
 }
 
 extern "C" void heddle_on_translator_exit(ScratchRegisters* registers) {

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "runtime/host/x86/code_cache.h"
+#include "runtime/host/x86/dead_registers.h"
 #include "runtime/host/x86/fragment_builder.h"
 #include "runtime/host/x86/loops/reduction_runner.h"
 
@@ -18,7 +19,7 @@ class Translator {
   Translator();
 
   uint64_t get_translation(uint64_t guest_address) { return get_entry(guest_address).code; }
-  GuestCode& get_guest_code() { return code_; }
+  DeadRegisterFilter& get_dead_register_filter() { return dead_registers_; }
 
   // Returns where translated code continues.
   uint64_t handle_exit(uint64_t exit_index, ScratchRegisters& registers);
@@ -48,6 +49,8 @@ class Translator {
   ReductionRunner reductions_{cache_, code_};
   const BoundaryTest is_boundary_ =
       std::bind_front(&ReductionRunner::is_loop_boundary, &reductions_);
+  DeadRegisterFilter dead_registers_{code_};
+  uint64_t part_end_code_ = 0;
   StridedMarker strided_marker_;
   tsl::robin_map<uint64_t, Entry, AddressHash> entries_;
 };

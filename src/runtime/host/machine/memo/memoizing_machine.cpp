@@ -69,7 +69,7 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
                 get_miss_tick_count(), 0, std::exchange(exempt_pages_, {})};
   }
   SegmentKey key{reply, context, thread};
-  dead_registers_.clear_dead_registers(key.context);
+  translator_.get_dead_register_filter().clear_dead_registers(key.context);
   const SegmentResult& result = run_part(key);
   if (!result.is_divisible) return result;
 

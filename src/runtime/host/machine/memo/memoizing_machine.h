@@ -3,7 +3,6 @@
 #pragma once
 
 #include "runtime/host/machine/memo/cache_limits.h"
-#include "runtime/host/machine/memo/dead_registers.h"
 #include "runtime/host/machine/memo/division_policy.h"
 #include "runtime/host/machine/memo/fusion_runner.h"
 #include "runtime/host/machine/memo/segment_cache.h"
@@ -141,7 +140,6 @@ class MemoizingMachine final : public Machine {
   std::optional<FusionRunner> fusion_runner_;
   const FusionPlan* fusion_plan_ = nullptr;
   Translator translator_;
-  DeadRegisterFilter dead_registers_{translator_.get_guest_code()};
   AccessCollector segment_collector_;
   SegmentResult edited_result_;
   bool has_parts_ = false;        // Whether a cached entry may end with Service::kEndPart.

@@ -12,6 +12,7 @@ inline constexpr int64_t kDivisibleAccessCount = 1 << 16;
 inline constexpr int64_t kPartAccessCount = 1 << 18;
 // Each part has to repeat its searches, so one with this many stored results is twice as long.
 inline constexpr int64_t kManySearchCount = 512;
+inline constexpr int64_t kManyFreeCount = 256;
 
 // The accesses that the segment may still make.
 inline int64_t get_total_access_budget() {
@@ -46,10 +47,15 @@ inline bool extend_searching_part() {
 }
 
 // A call of the allocator after a long computation ends the part. The next computation is then
-// divided at the same points, however long this one was.
-inline void note_allocator_call() {
+// divided at the same points, however long this one was. So does the first allocation after a
+// container's destruction, so that the next container does not depend on that one.
+inline void note_allocator_call(bool is_free) {
   SegmentPartState& parts = get_control_block().parts;
-  if (has_run_long_without_allocator() || parts.continues_computation) [[unlikely]] {
+  const bool follows_destruction =
+      !is_free && parts.consecutive_free_count >= kManyFreeCount && parts.is_divisible;
+  parts.consecutive_free_count = is_free ? parts.consecutive_free_count + 1 : 0;
+  if (has_run_long_without_allocator() || parts.continues_computation || follows_destruction)
+      [[unlikely]] {
     parts.is_divisible = true;
     parts.continues_computation = false;
     parts.stored_search_count = INT64_MIN;

@@ -91,10 +91,7 @@ void ReductionRunner::emit_loop_entry(Assembler& assembler, uint64_t guest_addre
   assembler.emit_branch(kSign, cache_.cold.get_address());
   cache_.emit_exit({TranslatorExit::Kind::kReductionLoop, guest_address});
   site.continuation = cache_.cold.get_address();
-  ScratchRegisters unused{};
-  for (const Register reg : kCalleeSavedRegisters) {
-    cache_.cold.emit_load(reg, to_memory(*locate_registers(unused)[reg]));
-  }
+  cache_.emit_context_load();
   cache_.cold.emit_jump(assembler.get_address());
 }
 
