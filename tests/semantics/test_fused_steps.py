@@ -80,6 +80,7 @@ def test_fusion_changes_no_switch_point_of_polling_loops(client, tmp_path, level
     binary = compile_program("fixtures/tight_loops.c", flags=[level])
     entries = [
         make_entry(binary, "poll_flag", 600, 0, "stop_after_sleep"),
+        make_entry(binary, "poll_two_flags", 1200, 0, "stop_after_sleep"),
         make_entry(binary, "poll_through_calls", 900, 0, "set_stop_flag"),
         make_entry(binary, "poll_flag", 2500, 0, "set_stop_flag", max_steps=20_000),
         make_entry(binary, "start_scan", 600, 300, "set_stop_flag"),
@@ -87,11 +88,14 @@ def test_fusion_changes_no_switch_point_of_polling_loops(client, tmp_path, level
         make_entry(binary, "saturate_backoff", 0, 40, "set_stop_flag"),
         make_entry(binary, "repeat_bounded_spin", 100, 0, "set_stop_flag"),
         make_entry(binary, "reverse_counter", 0, 400, "set_stop_flag"),
+        make_entry(binary, "count_polls", 150, 0, "stop_after_sleep"),
+        # Its slice ends at the limit of idle steps.
+        make_entry(binary, "poll_two_flags", 1500, 0, "stop_after_sleep", max_steps=30_000),
         make_entry(binary, "time_polls", 900, 0, "set_stop_flag"),
         make_entry(binary, "time_polls", 1100, 0, "set_stop_flag"),
     ]
     assert compare_records(client, tmp_path, entries) == {"pass"}
-    assert min(read_profile_column(tmp_path, "fused")[:5]) > 0
+    assert min(read_profile_column(tmp_path, "fused")[:6]) > 0
 
 
 def test_fusion_hides_no_race(client, tmp_path):

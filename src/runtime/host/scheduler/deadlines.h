@@ -42,6 +42,10 @@ class Deadlines {
     undo_log_.erase_thread(with_possible_stall_, thread);
     undo_log_.erase_thread(known_due_, thread);
   }
+  // Whether take_newly_due_threads and note_possible_stalls would have no effect.
+  bool is_known(const ThreadSet& waiting) const {
+    return ((due_ - known_due_) | (waiting - with_possible_stall_)).empty();
+  }
   // Returns each due thread once per wait.
   ThreadSet take_newly_due_threads() {
     const ThreadSet threads = due_ - known_due_;

@@ -95,6 +95,7 @@ class LoopPolicy {
   const PollingLoops& get_polling_loops() const { return polling_loops_; }
   SliceExtensions& get_extensions() { return extensions_; }
   const SliceExtensions& get_extensions() const { return extensions_; }
+  StepSites& get_step_sites() { return step_sites_; }
   IneffectiveYields& get_ineffective_yields() { return ineffective_yields_; }
 
  private:

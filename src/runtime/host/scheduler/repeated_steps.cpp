@@ -15,15 +15,27 @@ void StepSites::list_repeated_steps(std::span<LoopSteps> loops,
   tsl::robin_map<uint64_t, uint32_t, AddressHash> object_visit_counts;
   for (const LoopSteps& loop : loops) {
     const uint64_t key = (uint64_t{loop.phase} * ThreadSet::kEnd + loop.thread) << 32;
-    for (uint32_t step = loop.steps.begin; step < loop.steps.end; ++step) {
-      const Entry& entry = entries_[step];
-      if (entry.thread != loop.thread) continue;
+    // The counts only grow, so a repeated entry stays so.
+    std::array<Entry, 4> repeated_entries;
+    repeated_entries.fill({ThreadSet::kEnd});
+    size_t repeated_count = 0;
+    const auto keeps_step = [&](const Entry& entry) {
+      if (std::ranges::find(repeated_entries, entry) != repeated_entries.end()) return false;
       uint32_t& site_visit_count = site_visit_counts[key | entry.site_hash];
       if (site_visit_count < std::max(max_loop_iterations_, kMinKeptSiteVisitCount) &&
           ++object_visit_counts[key | entry.site_and_object_hash] <= max_loop_iterations_) {
         ++site_visit_count;
-      } else if (!excluded.empty() && excluded.back().steps.end == step &&
-                 excluded.back().loop == loop.loop) {
+        return true;
+      }
+      repeated_entries[repeated_count++ % repeated_entries.size()] = entry;
+      return false;
+    };
+    for (uint32_t step = loop.steps.begin; step < loop.steps.end; ++step) {
+      const Entry& entry = entries_[step];
+      if (entry.thread != loop.thread) continue;
+      if (keeps_step(entry)) continue;
+      if (!excluded.empty() && excluded.back().steps.end == step &&
+          excluded.back().loop == loop.loop) {
         ++excluded.back().steps.end;
       } else {
         excluded.push_back({{step, step + 1}, loop.loop});

@@ -52,6 +52,13 @@ class StepSites {
                       static_cast<uint32_t>(combine_hashes(site, object))};
   }
 
+  // The `count` steps from `step` on repeat the `period` recorded ones before it.
+  void repeat_steps(uint32_t step, uint32_t count, uint32_t period) {
+    if (step + count > entries_.size()) entries_.resize(step + count + step / 2);
+    for (uint32_t index = step; index < step + count; ++index) {
+      entries_[index] = entries_[index - period];
+    }
+  }
   // Appends the repeated steps of `loops`, all of whose steps must be recorded.
   void list_repeated_steps(std::span<LoopSteps> loops, std::vector<ExcludedSteps>& excluded) const;
 
@@ -60,6 +67,8 @@ class StepSites {
     ThreadId thread;
     uint32_t site_hash;
     uint32_t site_and_object_hash;
+
+    bool operator==(const Entry&) const = default;
   };
 
   const uint32_t max_loop_iterations_;

@@ -54,6 +54,44 @@ void add_switch_points(std::vector<SwitchPointSpan>& spans, uint32_t step, uint3
   spans.push_back({step, step_count, alternatives, options.is_preemptive});
 }
 
+// A step that offers stalls has a span for them, and one for its threads. Consecutive fused steps
+// share one span of stalls until the heuristics have removed most of them.
+class SharedStallSpans {
+ public:
+  // The last of `spans` has the stalls of the first of `step_count` steps with `options`.
+  void add_steps(std::vector<SwitchPointSpan>& spans, uint32_t step_count,
+                 const StepOptions& options) {
+    const uint32_t step = spans.back().first_step;
+    spans.back().step_count = step_count;
+    series_.push_back({{step, step + step_count}, options});
+  }
+
+  void expand_spans(std::vector<SwitchPointSpan>& spans) const {
+    if (series_.empty()) return;
+    auto series = series_.begin();
+    for (const SwitchPointSpan& span : std::exchange(spans, {})) {
+      while (series != series_.end() && series->steps.end <= span.first_step) ++series;
+      if (series == series_.end() || span.first_step < series->steps.begin ||
+          span.kind != ChoiceKind::kStall) {
+        spans.push_back(span);
+        continue;
+      }
+      for (uint32_t step = span.first_step; step < span.first_step + span.step_count; ++step) {
+        spans.push_back({step, 1, span.alternatives, true, ChoiceKind::kStall});
+        add_switch_points(spans, step, 1, series->options);
+      }
+    }
+  }
+
+ private:
+  struct Series {
+    StepRange steps;
+    StepOptions options;
+  };
+
+  std::vector<Series> series_;
+};
+
 // Returns why `thread` cannot be forced, or an empty string.
 std::string check_forced_thread(const StepOptions& options, ThreadId thread) {
   const bool is_enabled = thread < ThreadSet::kEnd && options.enabled.contains(thread);
@@ -247,6 +285,7 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   if (!request.guide.steps.empty()) {
     guided_sampler = std::make_unique<GuidedSampler>(request.guide, progress.step_count);
   }
+  SharedStallSpans shared_stall_spans;
   auto next_entry = prefix.begin() + progress.prefix_entry_count;
   if (prefix.empty()) result.switch_points = scheduler.get_sequential_spans();
 
@@ -284,8 +323,12 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
     if (step >= switch_step_limit) continue;
     if (deviations.has_children()) deviations.append_spans(result.switch_points);
     if (has_entry) continue;
-    add_switch_points(result.switch_points, step,
-                      std::min(progress.step_count, switch_step_limit) - step, *options);
+    const uint32_t step_count = std::min(progress.step_count, switch_step_limit) - step;
+    if (step_count > 1 && deviations.has_children()) {
+      shared_stall_spans.add_steps(result.switch_points, step_count, *options);
+    } else {
+      add_switch_points(result.switch_points, step, step_count, *options);
+    }
   }
 
   runtime_api::ScheduleSummary& summary = result.summary;
@@ -295,6 +338,7 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   const StreamCalls& stream_calls = scheduler.get_sync_state().stream_calls;
   stream_calls.remove_private_switch_points(result.switch_points);
   scheduler.restrict_switch_points(result);
+  shared_stall_spans.expand_spans(result.switch_points);
   summary.reached_loop_limit |= stream_calls.has_reached_loop_limit(prefix);
   result.queried_name_mask = progress.queried_name_mask;
   result.absent_paths = scheduler.get_absent_paths().list_lookups();

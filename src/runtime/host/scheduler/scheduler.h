@@ -148,7 +148,9 @@ class Scheduler {
   bool is_sequential_step_ = false;
   bool is_choice_repeatable_ = false;  // Whether no rule but Fairness has affected the options.
   uint32_t repeatable_step_end_ = 0;
+  bool was_time_idle_ = false;
   ThreadSet repeatable_enabled_;
+  ThreadSet repeatable_waiting_;
 };
 
 }  // namespace heddle::runtime

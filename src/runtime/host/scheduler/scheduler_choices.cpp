@@ -62,10 +62,13 @@ const StepOptions* Scheduler::choose_options() {
   options_.stalls = state_.waiting;
   if (state_.sync.timer_thread != ThreadSet::kEnd) prioritize_timer_thread();
   is_choice_repeatable_ = options_.default_thread == previous && options_.is_preemptive &&
-                          time_.is_idle() && state_.settings.max_spurious_events == 0;
+                          (time_.is_idle() || time_.is_period_steady()) &&
+                          state_.settings.max_spurious_events == 0;
   if (is_choice_repeatable_) {
     repeatable_step_end_ = state_.progress.step_count + count_steps_below_limits();
     repeatable_enabled_ = state_.enabled;
+    repeatable_waiting_ = state_.waiting;
+    was_time_idle_ = time_.is_idle();
   }
   return &options_;
 }
@@ -75,11 +78,13 @@ bool Scheduler::is_choice_unchanged() {
   const ScheduleProgress& progress = state_.progress;
   if (!is_choice_repeatable_ || progress.step_count >= repeatable_step_end_ ||
       progress.previous_thread != options_.default_thread ||
-      state_.sync.pending_wakeup.count != 0 || !time_.is_idle() || !loops_.is_choice_unchanged()) {
+      state_.sync.pending_wakeup.count != 0 || !loops_.is_choice_unchanged()) {
     return false;
   }
   state_.update_candidates();
-  return state_.enabled == repeatable_enabled_;
+  return state_.enabled == repeatable_enabled_ &&
+         (was_time_idle_ ? time_.is_idle()
+                         : state_.waiting == repeatable_waiting_ && time_.is_period_steady());
 }
 
 // Returns a number of steps, from the prepared one on, that have the same options if they change no

@@ -250,20 +250,29 @@ void StepFusion::apply_fused_step() {
 }
 
 uint32_t StepFusion::skip_fused_steps(uint32_t max_count) {
-  // A last iteration shows whether a limit has been passed.
-  const uint32_t iteration_count = std::min(max_count, remaining_step_count_ - 1) / plan_.period;
-  if (position_ != 0 || iteration_count < 2 || plan_.has_change ||
-      time_.get_time_slices().is_tracked(thread_) || loops_.get_ineffective_yields().is_active()) {
+  // The last steps show whether a limit has been passed.
+  constexpr uint32_t kLastStepCount = TimeSlices::kCheckStepCount + kMaxFusedPeriod;
+  TimeSlices& slices = time_.get_time_slices();
+  const bool is_sliced = slices.is_tracked(thread_);
+  if (position_ != 0 || plan_.has_change || remaining_step_count_ <= kLastStepCount ||
+      (is_sliced && !slices.is_polling_steadily(thread_)) ||
+      loops_.get_ineffective_yields().is_active()) {
     return 0;
   }
+  const uint32_t step = state_.progress.step_count;
   std::array<UseCounts*, kMaxFusedPeriod> use_counts{};
   for (uint32_t position = 0; position < plan_.period; ++position) {
     use_counts[position] = &objects_[position]->use_counts;
   }
   const uint32_t count =
-      plan_.period * loops_.get_polling_loops().skip_idle_iterations(
-                         state_.progress.step_count, std::span(use_counts).first(plan_.period),
-                         iteration_count - 1);
+      plan_.period *
+      loops_.get_polling_loops().skip_idle_iterations(
+          step, std::span(use_counts).first(plan_.period),
+          std::min(max_count, remaining_step_count_ - kLastStepCount) / plan_.period);
+  if (is_sliced) {
+    slices.skip_idle_steps(thread_, count);
+    loops_.get_step_sites().repeat_steps(step, count, plan_.period);
+  }
   remaining_step_count_ -= count;
   return count;
 }

@@ -24,6 +24,12 @@ class TimePolicy {
     return !slices_.has_period() &&
            (deadlines_.get_timed_threads() | slices_.get_woken_threads()).empty();
   }
+  // Whether a period is open and stays so, and these rules neither change nor exclude anything.
+  bool is_period_steady() const {
+    return slices_.has_period() && !slices_.has_exhausted_thread() &&
+           !(state_.waiting | (deadlines_.get_due_threads() & state_.enabled)).empty() &&
+           deadlines_.is_known(state_.waiting);
+  }
   // Ends the earliest deadline if the enabled threads have used their time slices. Returns the
   // threads that this has enabled.
   ThreadSet update_deadlines();
@@ -68,6 +74,7 @@ class TimePolicy {
   void note_failed_check() { time_jumps_.note_failed_check(); }
 
   const TimeJumps& get_time_jumps() const { return time_jumps_; }
+  TimeSlices& get_time_slices() { return slices_; }
   const TimeSlices& get_time_slices() const { return slices_; }
   uint64_t find_longest_stall_ns() const {
     return state_.deadlines.find_longest_stall_ns(state_.sync.unfinished_threads);

@@ -5,9 +5,6 @@
 namespace heddle::runtime {
 namespace {
 
-// A prime, so that slices end at different operations of a loop.
-constexpr uint32_t kCheckStepCount = 17;
-
 // A slice has max_steps steps for this much time until the earliest deadline: by default 4 us per
 // step, and 500 us for a thread that may be looping until a sleeper stops it.
 constexpr uint64_t kMaxStepsDurationNs = 4'000'000'000;
@@ -133,6 +130,22 @@ uint64_t TimeSlices::count_uneventful_steps(ThreadId thread,
   }
   // The steps lower `max_step_count` too.
   return deadline ? std::min(count, count_until(slice.step_count, max_step_count) / 2) : count;
+}
+
+bool TimeSlices::is_polling_steadily(ThreadId thread) const {
+  const Slice& slice = slices_[thread];
+  return has_period() && !has_exhausted_thread() && slice.idle_step_count >= kMinIdleStepCount &&
+         !woken_.contains(thread) &&
+         slice.flag_poll_count % std::max(kMinLoopPollCount, max_loop_iterations_) == 0;
+}
+
+void TimeSlices::skip_idle_steps(ThreadId thread, uint32_t count) {
+  Slice& slice = undo_log_.modify(slices_[thread]);
+  slice.step_count += count;
+  slice.idle_step_count += count;
+  for (uint8_t* counter : {&slice.steps_since_wakeup, &slice.steps_since_exhaustion}) {
+    *counter = std::min<uint32_t>(*counter + count, UINT8_MAX);
+  }
 }
 
 void TimeSlices::end_slice(ThreadId thread, const std::optional<EarliestDeadline>& deadline) {

@@ -38,6 +38,9 @@ class TimeSlices {
     bool may_end_loops;
   };
 
+  // A prime, so that slices end at different operations of a loop.
+  static constexpr uint32_t kCheckStepCount = 17;
+
   TimeSlices(UndoLog& undo_log, const ScheduleSettings& settings, LoopLocator locate_loop)
       : undo_log_(undo_log),
         max_steps_(settings.max_steps),
@@ -64,6 +67,10 @@ class TimeSlices {
   // Estimates for how many more steps check_slice returns false and has no effect.
   uint64_t count_uneventful_steps(ThreadId thread, const std::optional<EarliestDeadline>& deadline,
                                   uint32_t max_step_count, bool are_steps_idle) const;
+  // Whether further steps of `thread` that repeat its last iteration of polls only raise counters.
+  bool is_polling_steadily(ThreadId thread) const;
+  // Has the effect of `count` such steps, without the calls of check_slice.
+  void skip_idle_steps(ThreadId thread, uint32_t count);
   void end_slice(ThreadId thread, const std::optional<EarliestDeadline>& deadline);
   // PollingLoops has found that `thread` polls without end.
   void note_waiting_loop(ThreadId thread);
