@@ -85,6 +85,9 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Storage recovery](storage-recovery.md)
 - [gRPC without stubs, and a separate authority for etcd](transport-and-authentication.md)
 - [Outages and wrong answers about the cluster](cluster-outages.md)
+- [Worker pools](worker-pools.md)
+- [Faulty workers](faulty-workers.md)
+- [Users and teams](teams.md)
 - [One machine: a forked server per data directory](embedded-server.md)
 - [Choosing the sandbox](sandbox.md)
 - [Baselines](baselines.md)

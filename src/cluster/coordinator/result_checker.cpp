@@ -74,7 +74,6 @@ void ResultChecker::record_report(const v1::CheckReport& report) {
   if (!check.trial_index) {
     if (report.busy_time_us() == 0) return;
     cost_ms_ += busy_ms - check.reserved_ms;
-    mean_cost_ms_ += (busy_ms - mean_cost_ms_) / 4;
     return;
   }
   trial_cost_ms_ += busy_ms;
@@ -106,18 +105,40 @@ void ResultChecker::send_check(WorkerState& worker, const CheckedRange& range, R
   (*command.mutable_lease() = program.make_lease(range.pass, range.range)).set_is_check(true);
   command.set_is_trial(check.trial_index.has_value());
   command.set_stores_records(stores_records);
+  command.set_time_limit_ms(static_cast<int64_t>(check.time_limit_ms));
   check.start_age_ms = context.age_ms;
   running_checks_[command.check_id()] = check;
   worker.add_commands(std::move(commands), context.now_ms);
 }
 
-// The least checked workers are compared. One that works on the program already has its files.
-void ResultChecker::plan_regular_check(WorkerRegistry& workers, const RoundContext& context) {
-  cost_ms_ = std::max(cost_ms_, stored_cost_ms_);
-  if (cost_ms_ + mean_cost_ms_ > budget_ms_ ||
-      running_checks_.size() >= kTuning.checks.max_running_count) {
-    return;
+std::pair<WorkerState*, bool> ResultChecker::choose_checker(WorkerRegistry& workers,
+                                                            const std::string& author_name,
+                                                            uint32_t program_index) {
+  WorkerState* checker = nullptr;
+  std::pair<bool, uint32_t> best_key;
+  for (auto& [name, worker] : workers.get_workers()) {
+    if (name == author_name || !worker.accepts_work() || !worker.accepts_commands() ||
+        !is_trusted(name))
+      continue;
+    for (const v1::SlotReport& slot : worker.get_heartbeat().slots()) {
+      if (slot.program().run_id() != run_.run_id) continue;
+      const bool is_warm = slot.program().program_index() == program_index && slot.is_warm();
+      const std::pair key(!is_warm, checks_by_worker_[name].check_count);
+      if (checker != nullptr && key >= best_key) continue;
+      checker = &worker;
+      best_key = key;
+    }
   }
+  return {checker, !best_key.first};
+}
+
+// The least checked workers are compared.
+void ResultChecker::plan_regular_check(WorkerRegistry& workers, const RoundContext& context) {
+  const SchedulingTuning::Checks& tuning = kTuning.checks;
+  cost_ms_ = std::max(cost_ms_, stored_cost_ms_);
+  if (cost_ms_ + tuning.min_duration_ms > budget_ms_ ||
+      running_checks_.size() >= tuning.max_running_count)
+    return;
   std::pair<const std::string, WorkerChecks>* author = nullptr;
   for (auto& entry : checks_by_worker_) {
     if (entry.second.unchecked_range && is_trusted(entry.first) &&
@@ -126,30 +147,25 @@ void ResultChecker::plan_regular_check(WorkerRegistry& workers, const RoundConte
     }
   }
   if (author == nullptr) return;
-  const CheckedRange range = *std::exchange(author->second.unchecked_range, std::nullopt);
-  const double reserved_ms =
-      std::max(mean_cost_ms_, 2 * static_cast<double>(programs_[range.program_index].startup_ms));
-  WorkerState* checker = nullptr;
-  std::pair<bool, uint32_t> best_key;
-  for (auto& [name, worker] : workers.get_workers()) {
-    if (name == author->first || !worker.accepts_work() || !worker.accepts_commands() ||
-        !is_trusted(name)) {
-      continue;
-    }
-    for (const v1::SlotReport& slot : worker.get_heartbeat().slots()) {
-      if (slot.program().run_id() != run_.run_id) continue;
-      const std::pair key(slot.program().program_index() != range.program_index,
-                          checks_by_worker_[name].check_count);
-      if (checker != nullptr && key >= best_key) continue;
-      checker = &worker;
-      best_key = key;
-    }
+  const CheckedRange range = *author->second.unchecked_range;
+  const ProgramState& program = programs_[range.program_index];
+  const auto [checker, is_warm] = choose_checker(workers, author->first, range.program_index);
+  if (checker == nullptr) {
+    author->second.unchecked_range.reset();
+    return;
   }
-  if (checker == nullptr || cost_ms_ + reserved_ms > budget_ms_) return;
+  const double startup_ms = is_warm ? 0 : static_cast<double>(program.startup_ms);
+  const double time_limit_ms =
+      std::clamp(std::max(startup_ms, kCheckedScheduleCount * program.schedule_time_ms),
+                 tuning.min_duration_ms, tuning.max_duration_ms);
+  const RunningCheck check{.time_limit_ms = time_limit_ms,
+                           .reserved_ms = startup_ms + time_limit_ms};
+  if (cost_ms_ + check.reserved_ms > budget_ms_) return;
+  author->second.unchecked_range.reset();
   ++author->second.check_count;
   ++checks_by_worker_[checker->get_name()].check_count;
-  cost_ms_ += reserved_ms;
-  send_check(*checker, range, {.reserved_ms = reserved_ms}, /*stores_records=*/true, context);
+  cost_ms_ += check.reserved_ms;
+  send_check(*checker, range, check, /*stores_records=*/true, context);
 }
 
 void ResultChecker::plan_trial(WorkerRegistry& workers, const RoundContext& context) {
@@ -180,7 +196,11 @@ std::optional<CheckedRange> ResultChecker::choose_trial_range() {
     }
   }
   if (ranges.empty()) return std::nullopt;
-  return *ranges[random_() % ranges.size()];
+  // Of two, the program with the faster schedules compares more records.
+  return *std::ranges::min({ranges[random_() % ranges.size()], ranges[random_() % ranges.size()]},
+                           {}, [this](const CheckedRange* range) {
+                             return programs_[range->program_index].schedule_time_ms;
+                           });
 }
 
 // Only the first trial stores the third worker's records. Those of a suspect would exclude further
@@ -207,7 +227,8 @@ bool ResultChecker::start_trial(WorkerRegistry& workers, const RoundContext& con
   missing_report_count_ = participants.size();
   for (size_t index = 0; index < participants.size(); ++index) {
     trial_reports_[index] = {participants[index]->get_name()};
-    send_check(*participants[index], trial_range_, {.trial_index = index},
+    send_check(*participants[index], trial_range_,
+               {.time_limit_ms = kTuning.checks.trial_duration_ms, .trial_index = index},
                /*stores_records=*/index >= suspect_count && investigation_->is_first_trial(),
                context);
   }

@@ -43,6 +43,7 @@ class ResultChecker {
 
   struct RunningCheck {
     int64_t start_age_ms = 0;
+    double time_limit_ms = 0;
     double reserved_ms = 0;
     std::optional<size_t> trial_index;  // Into trial_reports_.
   };
@@ -52,6 +53,10 @@ class ResultChecker {
   bool is_trusted(const std::string& worker_name) const;
   void send_check(WorkerState& worker, const CheckedRange& range, RunningCheck check,
                   bool stores_records, const RoundContext& context);
+  // Returns the worker, and whether it has a warm executor of the program.
+  std::pair<WorkerState*, bool> choose_checker(WorkerRegistry& workers,
+                                               const std::string& author_name,
+                                               uint32_t program_index);
   void plan_regular_check(WorkerRegistry& workers, const RoundContext& context);
   void plan_trial(WorkerRegistry& workers, const RoundContext& context);
   // Returns false if the investigation cannot go on.
@@ -69,7 +74,6 @@ class ResultChecker {
   double stored_cost_ms_ =
       0;                // Of the checks in the ledger, which an earlier leader may have sent.
   double cost_ms_ = 0;  // With the failed and the running checks.
-  double mean_cost_ms_ = kTuning.checks.first_cost_ms;
 
   std::vector<CheckedRange> sampled_ranges_;  // A uniform sample of the chunks.
   uint64_t sampled_chunk_count_ = 0;

@@ -136,7 +136,9 @@ struct SchedulingTuning {
   struct Checks {
     // Of the busy time in the run's other chunks. It is below 1%, since a cost is known only later.
     double time_share = 0.009;
-    double first_cost_ms = 300;
+    double min_duration_ms = 50;
+    double max_duration_ms = 2'000;
+    double trial_duration_ms = 4'000;
     size_t max_running_count = 16;
     int64_t report_timeout_ms = kCheckTimeoutMs + 5'000;
     size_t sampled_range_count = 256;  // For trials.

@@ -18,6 +18,8 @@ inline constexpr int64_t kHeartbeatIntervalMs = 1'000;
 inline constexpr int64_t kMaxReconnectBackoffMs = 1'000;
 // A slot that leaves a sample cancels it after this time, and stores a failing one unshortened.
 inline constexpr int64_t kLastSampleTimeoutMs = 1'000;
+// A check of this many schedules finds 1% of wrong records with a probability of 92%.
+inline constexpr uint64_t kCheckedScheduleCount = 256;
 // A worker cancels a check after this time.
 inline constexpr int64_t kCheckTimeoutMs = 30'000;
 inline constexpr uint32_t kMaxSplitPieceCount = 1'024;

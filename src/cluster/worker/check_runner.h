@@ -1,24 +1,19 @@
-// Runs a worker's checks, one at a time. Each has an executor of its own and runs beside the slots,
-// so it shares no state with their ranges and interrupts none.
+// Runs a worker's checks, one at a time. A slot that has the program's warm executor runs one
+// between two slices, which is many times faster. Otherwise it gets a new executor beside the
+// slots. So does every trial, whose result must not depend on an executor's history.
 #pragma once
 
 #include <deque>
 
-#include "cluster/worker/artifact_cache.h"
-#include "cluster/worker/range_execution.h"
+#include "cluster/worker/execution_slot.h"
 
 namespace heddle {
-
-struct CheckResult {
-  v1::CheckReport report;
-  std::vector<std::string> chunks;  // Those to store.
-};
 
 class CheckRunner {
  public:
   CheckRunner(EventLoop& loop, const WorkerOptions& options,
               std::shared_ptr<WorkerEnvironment> environment, ArtifactCache& artifacts,
-              std::function<void(CheckResult)> on_result);
+              std::deque<ExecutionSlot>& slots, std::function<void(CheckResult)> on_result);
   ~CheckRunner();
 
   // Calls `on_result` once for `command`, possibly before it returns.
@@ -27,8 +22,6 @@ class CheckRunner {
   void cancel_checks();
 
  private:
-  class CheckExecution;
-
   void start_check();
   void finish_check(Result<CheckResult> result);
   void report_result(const v1::CheckCommand& command, CheckResult result) const;
@@ -36,6 +29,7 @@ class CheckRunner {
   const WorkerOptions& options_;
   const std::shared_ptr<WorkerEnvironment> environment_;
   ArtifactCache& artifacts_;
+  std::deque<ExecutionSlot>& slots_;
   const std::function<void(CheckResult)> on_result_;
   std::deque<v1::CheckCommand> commands_;  // The first is running.
   std::shared_ptr<CheckExecution> execution_;

@@ -35,6 +35,7 @@ ExecutionSlot::~ExecutionSlot() { cancel_executor(); }
 void ExecutionSlot::cancel_executor() {
   if (range_) range_->truncate_range({});
   if (samples_) samples_->stop_samples();
+  if (check_) check_->cancel_check();
   if (session_ && session_->executor) session_->executor->cancel_execution();
 }
 
@@ -52,6 +53,7 @@ void ExecutionSlot::assign_program(const v1::AssignCommand& assignment) {
   if (range_) range_->truncate_range({});
   if (samples_) samples_->stop_samples();
   if (batch_) batch_->stop_batch();
+  if (check_) check_->cancel_check();
   if (!retained_ || retained_->session != session_) {
     if (is_sampling) {
       scope_.post_task(kLastSampleTimeoutMs, [this, session = std::weak_ptr(session_)] {
@@ -129,6 +131,18 @@ bool ExecutionSlot::start_batch(const v1::BatchCommand& command) {
   return true;
 }
 
+bool ExecutionSlot::start_check(std::shared_ptr<CheckExecution> check,
+                                Callback<CheckResult> on_result) {
+  if (!is_prepared() || !is_warm_ || !session_->executor ||
+      !is_same_program(check->get_command().assignment().program(), assignment_.program())) {
+    return false;
+  }
+  check_ = std::move(check);
+  on_check_result_ = std::move(on_result);
+  start_next_step();
+  return true;
+}
+
 bool ExecutionSlot::is_idle() const {
   return (is_prepared() || is_batch_reference(assignment_.program())) && !range_ && !batch_;
 }
@@ -152,12 +166,14 @@ v1::SlotReport ExecutionSlot::build_report() const {
 
 void ExecutionSlot::start_next_step() {
   if (is_step_running_) return;
-  if (session_ && is_session_stale_ && !range_ && !estimate_budget_ms_) leave_session();
+  if (session_ && is_session_stale_ && !range_ && !estimate_budget_ms_ && !check_) leave_session();
   is_step_running_ = true;
   if (!is_busy()) timer_->enter_run(assignment_.program().run_id());
   timer_->start_activity(Activity::kOffCpu, context_.loop);
   if (estimate_budget_ms_) {
     run_estimate();
+  } else if (check_) {
+    run_check();
   } else if (range_ && (!context_.spool.is_full() || range_->is_finished())) {
     run_slice();
   } else if (batch_ && (!context_.spool.is_full() || batch_->is_finished())) {
@@ -277,6 +293,16 @@ void ExecutionSlot::run_estimate() {
           *report.mutable_program() = assignment_.program();
           context_.observer.handle_estimate(std::move(report));
         }
+        finish_step();
+      });
+}
+
+void ExecutionSlot::run_check() {
+  scope_.run_blocking_task<CheckResult>(
+      [session = session_, check = check_] { return check->run_in_session(*session); },
+      [this](Result<CheckResult> result) {
+        check_.reset();
+        std::exchange(on_check_result_, nullptr)(std::move(result));
         finish_step();
       });
 }

@@ -1,10 +1,11 @@
 // One worker core. It keeps the executor of its assigned program across ranges and passes, and
-// runs one asynchronous step at a time: prepare, warm up, estimate, a slice, or an item of a batch.
-// While it works for another run, it also retains one earlier executor; see
+// runs one asynchronous step at a time: prepare, warm up, estimate, check, a slice, or an item of a
+// batch. While it works for another run, it also retains one earlier executor; see
 // cluster/run/executor_retention.h.
 #pragma once
 
 #include "cluster/worker/batch_execution.h"
+#include "cluster/worker/check_execution.h"
 #include "cluster/worker/sample_interleaver.h"
 #include "cluster/worker/spool.h"
 
@@ -41,6 +42,8 @@ class ExecutionSlot {
   std::shared_ptr<RangeExecution> start_range(const v1::LeaseReport& lease);
   // Returns false if the slot cannot take the batch.
   bool start_batch(const v1::BatchCommand& command);
+  // Returns false unless the slot has a warm executor of the check's program.
+  bool start_check(std::shared_ptr<CheckExecution> check, Callback<CheckResult> on_result);
   void request_estimate(int64_t time_budget_ms);
 
   // Starts the next step unless one is running. Call it when the spool has shrunk.
@@ -70,6 +73,7 @@ class ExecutionSlot {
   void prepare_session(bool is_retry = false);
   void warm_up_executor();
   void run_estimate();
+  void run_check();
   void run_slice();
   void run_batch_item();
 
@@ -91,6 +95,8 @@ class ExecutionSlot {
   uint64_t lease_id_ = 0;
   std::unique_ptr<BatchExecution> batch_;
   std::optional<int64_t> estimate_budget_ms_;  // Set if an estimate is due.
+  std::shared_ptr<CheckExecution> check_;      // Until its step has ended.
+  Callback<CheckResult> on_check_result_;
   TaskScope scope_;
 };
 

@@ -48,7 +48,7 @@ class Worker::Service final : public SlotObserver {
         spool_(ledger_, environment, options_,
                std::bind_front(&Service::handle_chunk_removal, this),
                std::bind_front(&Service::handle_chunk_refusal, this)),
-        checks_(loop, options_, environment, artifacts_,
+        checks_(loop, options_, environment, artifacts_, slots_,
                 std::bind_front(&Service::handle_check, this)),
         disk_watchdog_(
             loop, [environment] { environment->probe_disk(); }, kHungDiskTimeoutMs),
@@ -238,6 +238,10 @@ class Worker::Service final : public SlotObserver {
   }
 
   void handle_check(CheckResult result) {
+    log_info("check finished", {{"run", result.report.program().run_id()},
+                                {"program_index", result.report.program().program_index()},
+                                {"has_failed", result.report.has_failed()},
+                                {"duration_ms", result.report.busy_time_us() / 1000}});
     for (std::string& chunk : result.chunks) spool_.add_chunk(/*lease_id=*/0, std::move(chunk));
     v1::WorkerEvent event;
     *event.mutable_check() = std::move(result.report);
@@ -373,9 +377,9 @@ class Worker::Service final : public SlotObserver {
   uint64_t storage_placement_digest_ = 0;
   ArtifactCache artifacts_;
   Spool spool_;
+  std::deque<ExecutionSlot> slots_;
   CheckRunner checks_;
   DiskWatchdog disk_watchdog_;
-  std::deque<ExecutionSlot> slots_;
   size_t enabled_slot_count_ = options_.slot_count;  // Heartbeats omit the other slots.
   int64_t slot_count_change_time_ms_ = 0;
   std::deque<CoordinatorLink> links_;

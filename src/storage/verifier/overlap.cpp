@@ -3,6 +3,25 @@
 #include "search/chunk/chunk_reader.h"
 
 namespace heddle {
+namespace {
+
+// Returns the first prefix below the end of `range` for which the chunks have different records.
+Prefix find_differing_prefix(std::string_view left_chunk, std::string_view right_chunk,
+                             const KeyRange& range) {
+  ChunkReader right(right_chunk);
+  bool has_right = right.read_record();
+  for (ChunkReader left(left_chunk); left.read_record() && left.get_record().prefix < range.end;) {
+    const EncodedRecord& record = left.get_record();
+    while (has_right && right.get_record().prefix < record.prefix) has_right = right.read_record();
+    if (has_right && right.get_record().prefix == record.prefix && record.is_explored() &&
+        right.get_record().is_explored() && !record.has_same_result(right.get_record())) {
+      return record.prefix;
+    }
+  }
+  return range.begin;
+}
+
+}  // namespace
 
 OverlapResolution resolve_overlap(const Overlap& overlap, std::span<const std::string> chunks) {
   const std::string& new_chunk = chunks.front();
@@ -22,7 +41,8 @@ OverlapResolution resolve_overlap(const Overlap& overlap, std::span<const std::s
         actual.begin_path != expected.begin_path) {
       const ChunkHeader header = read_chunk_header(chunks[index + 1]);
       resolution.conflicts.push_back(
-          {range, {header.statistics.timing.worker_name, overlap.worker_name}});
+          {{find_differing_prefix(chunks[index + 1], new_chunk, range), range.end},
+           {header.statistics.timing.worker_name, overlap.worker_name}});
     }
   }
   if (!overlap.has_blocked_records) return resolution;

@@ -11,7 +11,7 @@
 
 namespace heddle {
 
-// Two chunks differ in a record of `range`, or in an ancestor of its first key.
+// Two chunks differ in the record at the first key of `range`, or else in a later one.
 struct RecordConflict {
   KeyRange range;
   std::array<std::string, 2> worker_names;  // Empty for a chunk that names none.

@@ -32,7 +32,7 @@ size_t count_complete_programs(const RunReport& report) {
 
 TEST(BatchTest, SmallProgramsShareTheirMessagesAndStartOneExecutorEach) {
   constexpr size_t kProgramCount = 1'000;
-  SimulatedCluster cluster;
+  SimulatedCluster cluster({.coordinator = {.runs_checks = false}});
   const std::string run_id = cluster.submit_run(std::vector(kProgramCount, kTinyProgram));
   std::map<std::string, size_t> call_counts;
   cluster.simulation.observe_call = [&](const ObservedCall& call) { ++call_counts[call.path]; };

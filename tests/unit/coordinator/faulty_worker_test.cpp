@@ -44,6 +44,16 @@ TEST(FaultyWorkerTest, ChecksTakeAtMostOnePercentAndChangeNoCount) {
   EXPECT_EQ(report.result.timing.worker_count, cluster.worker_names.size());
 }
 
+TEST(FaultyWorkerTest, ChecksUseTheExecutorsOfSlots) {
+  SimulatedCluster cluster;
+  const RunReport report =
+      cluster.wait_for_run(cluster.submit_run({{kLargeProgram.model, {2}, 50'000, 2'000'000}}));
+  EXPECT_GT(sum_statistic(report, &ResultStatistics::checked_count), 100);
+  for (const std::string& name : cluster.worker_names) {
+    EXPECT_EQ(cluster.get_environment(name).started_executor_count, 1);
+  }
+}
+
 TEST(FaultyWorkerTest, WorkerWithOnePercentOfWrongRecordsIsNamed) {
   SimulatedCluster cluster;
   // Only a check can find these: a schedule with two preemptions and no child is nobody's ancestor.
