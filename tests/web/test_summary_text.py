@@ -39,6 +39,10 @@ def test_first_40_lines_have_every_part_in_order(program_count):
     assert locations[-3:] == ["known.c:1", "unverified.c:1", "fixed.c:1"]
 
 
+def test_stopped_run_can_go_on_although_its_incomplete_program_is_also_blocked():
+    assert "Go deeper, keeping all results: heddle resume" in format_report("text", "incomplete")
+
+
 SOURCE = """#include <unistd.h>
 #include "test_threads.h"
 int main(int count, char** arguments) {

@@ -118,7 +118,8 @@ std::vector<NextStep> list_next_steps(const RunReport& report, const RunSummary&
   }
   if (!run.is_sealed()) {
     steps.push_back({"Wait for the report:", format_run_command("wait", run, options)});
-  } else if (!summary.depths.empty()) {
+  } else if (!summary.depths.empty() ||
+             (!get_stop_reason_name(run).empty() && !run.options.sample)) {
     const int64_t deadline_ms = run.options.deadline_ms.value_or(kDefaultResumeDeadlineMs);
     append_limit_steps(report, summary, deadline_ms, steps);
     if (run.semantics_version == kSemanticsVersion) {
