@@ -61,7 +61,7 @@ class ConflictFinderTest : public testing::TestWithParam<int> {
       const uint64_t base = kFirstPage * kPageSize;
       return log_.add_range({base + begin, base + end}, is_write);
     }
-    if (form == 1) return add_return_address(step, page);
+    if (form == 1) return add_return_addresses(step, page);
     const ByteSet bytes = random_.draw_bytes(kUsedLineCount);
     step.add_bytes(page, bytes, is_write);
     Segment& segment = segments_.emplace_back();
@@ -79,21 +79,26 @@ class ConflictFinderTest : public testing::TestWithParam<int> {
       image.regions.push_back(builder_.finish_image(images_));
     }
     if (form != 2 && random_.draw_below(4) == 0) {
-      segment.outline = {.summary = &segment.summary,
-                         .saved_accesses = save_accesses(segment.entry, arena_)};
+      list_accessed_parts(segment.outline, arena_);
+      segment.outline.entry = nullptr;
       if (!image.regions.empty()) step.add_bytes(page, {kAllBits}, is_write);
     }
     log_.add_access({{.outline = &segment.outline}, 0, LoggedAccess::Kind::kSegment});
   }
 
-  void add_return_address(Step& step, uint64_t page) {
-    const uint64_t offset = 8 * random_.draw_below(kLineSize / 8);
-    const uint64_t mask = uint64_t{UINT8_MAX} << offset;
-    step.add_bytes(page, {1, &mask}, false);
-    log_.add_access(
-        {{.stack_pointers = &stack_pointers_.emplace_back(page * kPageSize + offset + 8)},
-         1,
-         LoggedAccess::Kind::kReturnAddresses});
+  // The words are mostly ascending, and some are not aligned.
+  void add_return_addresses(Step& step, uint64_t page) {
+    std::vector<uint64_t>& stack_pointers = stack_pointers_.emplace_back();
+    for (uint64_t count = 1 + random_.draw_below(4); count != 0; --count) {
+      const uint64_t offset = (page - kFirstPage) * kPageSize + 8 * random_.draw_below(20) +
+                              (random_.draw_below(8) == 0 ? 3 : 0);
+      for (uint64_t byte = offset; byte < offset + 8; ++byte) step.bytes[0].set(byte);
+      stack_pointers.push_back(kFirstPage * kPageSize + offset + 8);
+    }
+    if (random_.draw_below(4) != 0) std::ranges::sort(stack_pointers);
+    log_.add_access({{.stack_pointers = stack_pointers.data()},
+                     stack_pointers.size(),
+                     LoggedAccess::Kind::kReturnAddresses});
   }
 
   // Replaces the steps from `first_index` on. The number of a step is its index.
@@ -143,7 +148,7 @@ class ConflictFinderTest : public testing::TestWithParam<int> {
   InternTable<RegionImage> images_;
   RegionImageBuilder builder_;
   std::deque<Segment> segments_;
-  std::deque<uint64_t> stack_pointers_;
+  std::deque<std::vector<uint64_t>> stack_pointers_;
   StepLog log_{undo_log_};
   ConflictFinder finder_{arena_};
   std::vector<Step> steps_;
@@ -162,7 +167,7 @@ TEST_P(ConflictFinderTest, FindsExactlyTheSwappedConflicts) {
   EXPECT_GT(std::ranges::min(counts_by_result), 100);
 }
 
-TEST_P(ConflictFinderTest, RejectsTheSwapOfASegmentWithoutFootprint) {
+TEST_P(ConflictFinderTest, RejectsTheSwapOfASegmentWithoutParts) {
   const SegmentOutline evicted{};
   const uint32_t evicted_index = GetParam();
   for (uint32_t index = 0; index < 4; ++index) {

@@ -11,6 +11,11 @@ namespace heddle::runtime {
 
 inline constexpr uint64_t kAllBits = ~uint64_t{0};
 
+// Of the line of `address`, in a set of the lines of its page.
+constexpr uint64_t get_line_bit(uint64_t address) {
+  return uint64_t{1} << address / kLineSize % kLinesPerPage;
+}
+
 // Calls visit(index) for each set bit, lowest first.
 inline void for_each_bit(uint64_t bits, auto visit) {
   for (; bits != 0; bits &= bits - 1) visit(static_cast<uint64_t>(std::countr_zero(bits)));

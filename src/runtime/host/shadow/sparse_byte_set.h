@@ -71,10 +71,6 @@ class SparseByteSet {
     std::array<uint32_t, kPagesPerRegion> mask_indexes;
   };
 
-  static uint64_t get_line_bit(uint64_t address) {
-    return uint64_t{1} << address / kLineSize % kLinesPerPage;
-  }
-
   // Calls visit(address, mask) for the part of `range` in each line that has a member.
   void for_each_line(AddressRange range, auto visit) const;
 

@@ -12,6 +12,14 @@ namespace heddle::runtime {
 // Stores objects that need no destructor, in the order of their creation, and frees all at once.
 class Arena {
  public:
+  // The elements are not initialized.
+  template <typename Type>
+  Type* allocate_array(size_t count) {
+    auto* array = to_pointer<Type>(align_up(used_.end, alignof(Type)));
+    used_.end = to_address(array + count);
+    return array;
+  }
+
   template <typename Type>
   Type& store_object(const Type& value) {
     return store_array(std::span(&value, 1)).front();
@@ -39,13 +47,6 @@ class Arena {
   }
 
  private:
-  template <typename Type>
-  Type* allocate_array(size_t count) {
-    auto* array = to_pointer<Type>(align_up(used_.end, alignof(Type)));
-    used_.end = to_address(array + count);
-    return array;
-  }
-
   const uint64_t begin_ = to_address(reserve_growing_memory(64 * kGibibyte));
   AddressRange used_{begin_, begin_};
 };

@@ -100,7 +100,6 @@ inline bool is_fault(const Request& request) {
 }
 
 struct AccessedPart;
-struct SavedAccess;
 struct SegmentEntry;
 struct SegmentSummary;
 struct TrackedWrite;
@@ -113,13 +112,11 @@ struct alignas(kLineSize) SegmentOutline {
   uint64_t* last_written_value;
   const TrackedWrite* writes;
   uint32_t tracked_word_count;  // When `writes` was listed.
-  // The ConflictFinder lists these parts at its first use of the segment.
+  // These are listed at the ConflictFinder's first use of the segment, or at its eviction.
   mutable uint32_t accessed_part_count;
   mutable const AccessedPart* accessed_parts;
   const SegmentOutline* successor;  // Of the segment that followed this one last, or null.
-
-  const SegmentEntry* entry;                    // Null once it is evicted.
-  std::span<const SavedAccess> saved_accesses;  // Empty unless they were saved at the eviction.
+  const SegmentEntry* entry;        // Null once it is evicted.
 
   struct Unlinker {
     void operator()(SegmentOutline* outline) const { outline->entry = nullptr; }

@@ -7,150 +7,136 @@ namespace {
 
 constexpr int64_t kBudgetPerWindow = 1 << 14;
 constexpr int64_t kBudgetPerStep = 256;
-// Any further AccessedPart of a segment is that of a region.
-constexpr size_t kMaxLinePartCount = 32;
 constexpr ptrdiff_t kPrefetchedStepCount = 3;
 
 void prefetch_parts(std::span<const LoggedAccess> accesses) {
   for (const LoggedAccess& access : accesses) {
     if (access.kind != LoggedAccess::Kind::kSegment) continue;
-    prefetch_bytes(access.outline->accessed_parts, 3 * kLineSize);
+    prefetch_bytes(access.outline->accessed_parts, 4 * kLineSize);
+  }
+}
+
+void append_parts(const MemoryImage& image, uint64_t is_write, Arena& arena,
+                  std::vector<AccessedPart>& parts) {
+  std::array<uint64_t, kLinesPerPage> masks;
+  for (auto line = image.lines.begin(); line != image.lines.end();) {
+    const uint64_t page = line->address / kPageSize;
+    uint64_t lines = 0;
+    size_t count = 0;
+    for (; line != image.lines.end() && line->address / kPageSize == page; ++line) {
+      lines |= get_line_bit(line->address);
+      masks[count++] = line->mask;
+    }
+    const uint64_t* copy = arena.store_array<uint64_t>(std::span(masks).first(count)).data();
+    parts.push_back({page, 0, is_write, lines, {.masks = copy}});
+  }
+  for (const RegionImagePointer& region : image.regions) {
+    parts.push_back(
+        {region->get_region(), 1, is_write, region->get_pages(), {.image = region.get()}});
   }
 }
 
 }  // namespace
 
-std::span<const SavedAccess> save_accesses(const SegmentEntry& entry, Arena& arena) {
-  std::vector<SavedAccess> parts;
-  for (const uint64_t is_write : {0, 1}) {
-    const MemoryImage& image = is_write != 0 ? entry.outputs : entry.inputs;
-    for (const LineImage& line : image.lines)
-      parts.push_back({line.address, 0, is_write, line.mask});
-    for (const RegionImagePointer& region : image.regions) {
-      parts.push_back(
-          {region->get_region() * kPagesPerRegion * kPageSize, 1, is_write, region->get_pages()});
+void list_accessed_parts(const SegmentOutline& outline, Arena& arena) {
+  if (outline.accessed_parts != nullptr) return;
+  std::vector<AccessedPart> parts;
+  append_parts(outline.entry->inputs, 0, arena, parts);
+  append_parts(outline.entry->outputs, 1, arena, parts);
+  for (const PageAccess& access : outline.summary->result.accesses) {
+    const uint64_t is_write = are_conflicting(access.kind, AccessKind::kRead) ? 1 : 0;
+    for (uint64_t page = access.page; page < access.get_pages().end; ++page) {
+      parts.push_back({page, 0, is_write, access.bytes.lines, {.masks = access.bytes.masks}});
     }
   }
-  return arena.store_array<SavedAccess>(parts);
+  outline.accessed_parts = arena.store_array<AccessedPart>(parts).data();
+  outline.accessed_part_count = parts.size();
 }
 
-void ConflictFinder::for_each_region_access(const SegmentOutline& outline, auto visit) {
-  const auto visit_line = [&](uint64_t address, const uint64_t* mask, bool is_write) {
-    const uint64_t page = address / kPageSize;
-    visit(get_region(page), get_page_bit(page), is_write, [&](uint64_t /*page*/) {
-      return ByteSet{uint64_t{1} << address / kLineSize % kLinesPerPage, mask};
-    });
-  };
-  const auto visit_image = [&](const MemoryImage& image, bool is_write) {
-    for (const LineImage& line : image.lines) visit_line(line.address, &line.mask, is_write);
-    for (const RegionImagePointer& region : image.regions) {
-      visit(region->get_region(), region->get_pages(), is_write,
-            [&](uint64_t page) { return region->get_bytes(page); });
+inline void ConflictFinder::for_each_region_access(const SegmentOutline& outline, auto visit) {
+  if (outline.accessed_parts == nullptr) [[unlikely]] {
+    if (outline.entry == nullptr) {
+      budget_ = -1;
+      return;
     }
-  };
-  if (outline.entry != nullptr) {
-    visit_image(outline.entry->inputs, false);
-    visit_image(outline.entry->outputs, true);
+    list_accessed_parts(outline, outline_arena_);
   }
-  for (const SavedAccess& part : outline.saved_accesses) {
-    if (part.is_region == 0) {
-      visit_line(part.address, &part.mask, part.is_write != 0);
-    } else {
-      visit(get_region(uint64_t{part.address} / kPageSize), part.mask, part.is_write != 0,
-            [](uint64_t /*page*/) { return ByteSet{kAllBits}; });
-    }
-  }
-  for (const PageAccess& stack_access : outline.summary->result.accesses) {
-    for_each_region(stack_access.get_pages(), [&](uint64_t region, uint64_t pages) {
-      visit(region, pages, are_conflicting(stack_access.kind, AccessKind::kRead),
-            [&](uint64_t /*page*/) { return stack_access.bytes; });
-    });
-  }
-}
-
-void ConflictFinder::for_each_region_access(AddressRange range, bool is_write, auto visit) {
-  const uint64_t end = std::min(range.end, kGuestMemory.end);
-  for (uint64_t begin = std::max(range.begin, kGuestMemory.begin); begin < end;) {
-    const uint64_t page = begin / kPageSize;
-    if (begin % kPageSize == 0 && end - begin >= kPageSize) {
-      for_each_region({page, end / kPageSize}, [&](uint64_t region, uint64_t pages) {
-        visit(region, pages, is_write, [](uint64_t /*page*/) { return ByteSet{kAllBits}; });
-      });
-      begin = end - end % kPageSize;
-      continue;
-    }
-    const uint64_t offset = begin % kLineSize;
-    const uint64_t size = std::min(end - begin, kLineSize - offset);
-    visit(get_region(page), get_page_bit(page), is_write, [&](uint64_t /*page*/) {
-      return ByteSet{uint64_t{1} << begin / kLineSize % kLinesPerPage,
-                     &arena_.store_object(kAllBits >> (kLineSize - size) << offset)};
-    });
-    begin += size;
-  }
-}
-
-void ConflictFinder::for_each_region_access(const LoggedAccess& access, auto visit) {
-  using enum LoggedAccess::Kind;
-  if (access.kind == kRead || access.kind == kWrite) {
-    return for_each_region_access({access.address, access.address + access.size},
-                                  access.kind == kWrite, visit);
-  }
-  if (access.kind == kReturnAddresses) {
-    for (const uint64_t end : std::span(access.stack_pointers, access.size)) {
-      for_each_region_access({end - sizeof end, end}, false, visit);
-    }
-    return;
-  }
-  if (access.outline->entry == nullptr && access.outline->saved_accesses.empty()) {
-    budget_ = -1;
-  } else {
-    for_each_region_access(*access.outline, visit);
-  }
-}
-
-bool ConflictFinder::list_accessed_parts(const SegmentOutline& outline) {
-  constexpr int kMaxListedPageCount = 4;
-  if (outline.entry == nullptr && outline.saved_accesses.empty()) return false;
-  parts_.clear();
-  const auto add_members = [&](uint64_t number, uint64_t is_region, bool is_write,
-                               uint64_t members) {
-    auto part = std::ranges::find_if(parts_, [&](const AccessedPart& other) {
-      return other.number == number && other.is_region == is_region;
-    });
-    if (part == parts_.end()) part = parts_.insert(part, {number, is_region});
-    part->members[is_write] |= members;
-  };
-  for_each_region_access(
-      outline, [&](uint64_t region, uint64_t pages, bool is_write, auto get_bytes) {
-        if (std::popcount(pages) > kMaxListedPageCount || parts_.size() > kMaxLinePartCount) {
-          return add_members(region, 1, is_write, pages);
-        }
-        for_each_page(region, pages, [&](uint64_t page) {
-          add_members(page, 0, is_write, get_bytes(page).lines);
-        });
-      });
-  outline.accessed_parts = outline_arena_.store_array<AccessedPart>(parts_).data();
-  outline.accessed_part_count = parts_.size();
-  return true;
-}
-
-inline bool ConflictFinder::may_conflict(const SegmentOutline& outline) {
-  if (outline.accessed_parts == nullptr && !list_accessed_parts(outline)) return true;
-  uint64_t common = 0;
   for (const AccessedPart& part : std::span(outline.accessed_parts, outline.accessed_part_count)) {
-    const RegionState& region =
-        regions_[part.is_region != 0 ? part.number : get_region(part.number)];
-    if (region.window_number != window_number_) continue;
-    for (size_t index = 0; index < region.lists.size(); ++index) {
-      const uint64_t members = part.members[1] | (index != 0 ? part.members[0] : 0);
-      if (part.is_region != 0) {
-        common |= members & region.pages[index];
-      } else if ((region.pages[index] & get_page_bit(part.number)) != 0) {
-        common |= members & region.lists[index][part.number % kPagesPerRegion].lines;
-      }
+    if (part.is_image == 0) {
+      visit(get_region(part.number), get_page_bit(part.number), part.is_write != 0,
+            [&](uint64_t /*page*/) {
+              return ByteSet{part.members, part.masks};
+            });
+    } else {
+      visit(part.number, part.members, part.is_write != 0, [&](uint64_t page) {
+        return outline.entry != nullptr ? part.image->get_bytes(page) : ByteSet{kAllBits};
+      });
     }
   }
-  return common != 0;
+}
+
+inline void ConflictFinder::for_each_region_access(AddressRange range, bool is_write, auto visit) {
+  range = {std::max(range.begin, kGuestMemory.begin), std::min(range.end, kGuestMemory.end)};
+  if (range.begin >= range.end) return;
+  // A page has as many lines, and a line as many bytes, as a region has pages.
+  const auto get_bytes = [&](uint64_t page) -> ByteSet {
+    if (range.contains(page * kPageSize) && range.contains((page + 1) * kPageSize - 1))
+      return {kAllBits};
+    const uint64_t lines = get_pages_in_region(
+        {range.begin / kLineSize, align_up(range.end, kLineSize) / kLineSize}, page);
+    auto* const masks = arena_.allocate_array<uint64_t>(std::popcount(lines));
+    uint64_t* mask = masks;
+    for_each_page(page, lines, [&](uint64_t line) { *mask++ = get_pages_in_region(range, line); });
+    return {lines, masks};
+  };
+  for_each_region(
+      {range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize},
+      [&](uint64_t region, uint64_t pages) { visit(region, pages, is_write, get_bytes); });
+}
+
+inline void ConflictFinder::for_each_return_address(std::span<const uint64_t> stack_pointers,
+                                                    auto visit) {
+  constexpr uint64_t kSize = sizeof(uint64_t);
+  while (!stack_pointers.empty()) {
+    const uint64_t first = stack_pointers.front() - kSize;
+    // Ascending aligned words of one page form one set.
+    size_t count = 0;
+    while (count < stack_pointers.size() && stack_pointers[count] % kSize == 0 &&
+           (stack_pointers[count] - kSize) / kPageSize == first / kPageSize &&
+           (count == 0 || stack_pointers[count] > stack_pointers[count - 1])) {
+      ++count;
+    }
+    const auto get_bytes = [&](uint64_t /*page*/) {
+      auto* const masks = arena_.allocate_array<uint64_t>(count);
+      uint64_t lines = 0;
+      for (const uint64_t end : stack_pointers.first(count)) {
+        const uint64_t line_bit = get_line_bit(end - kSize);
+        uint64_t& mask = masks[std::popcount(lines | line_bit) - 1];
+        mask = ((lines & line_bit) != 0 ? mask : 0) | uint64_t{UINT8_MAX}
+                                                          << (end - kSize) % kLineSize;
+        lines |= line_bit;
+      }
+      return ByteSet{lines, masks};
+    };
+    if (count == 0 || !kGuestMemory.contains(first)) {
+      for_each_region_access({first, first + kSize}, false, visit);
+    } else {
+      visit(get_region(first / kPageSize), get_page_bit(first / kPageSize), false, get_bytes);
+    }
+    stack_pointers = stack_pointers.subspan(std::max<size_t>(count, 1));
+  }
+}
+
+inline void ConflictFinder::for_each_region_access(const LoggedAccess& access, auto visit) {
+  using enum LoggedAccess::Kind;
+  if (access.kind == kSegment) {
+    for_each_region_access(*access.outline, visit);
+  } else if (access.kind == kReturnAddresses) {
+    for_each_return_address({access.stack_pointers, access.size}, visit);
+  } else {
+    for_each_region_access({access.address, access.address + access.size}, access.kind == kWrite,
+                           visit);
+  }
 }
 
 void ConflictFinder::store_accesses(const WindowStep& step) {
@@ -184,17 +170,16 @@ void ConflictFinder::compare_accesses(const WindowStep& step) {
   const auto compare_pages = [&](uint64_t number, uint64_t pages, bool is_write, auto get_bytes) {
     const RegionState& region = regions_[number];
     if (region.window_number != window_number_) return;
-    for (size_t index = is_write ? 0 : 1; index < region.lists.size(); ++index) {
-      for_each_page(number, pages & region.pages[index], [&](uint64_t page) {
-        compare_bytes(region.lists[index][page % kPagesPerRegion], get_bytes(page), step.rank);
-      });
-    }
+    const std::array<uint64_t, 2> conflicts{is_write ? region.pages[0] : 0, region.pages[1]};
+    for_each_page(number, pages & (conflicts[0] | conflicts[1]), [&](uint64_t page) {
+      const ByteSet bytes = get_bytes(page);
+      for (size_t index = 0; index < conflicts.size(); ++index) {
+        if ((conflicts[index] & get_page_bit(page)) == 0) continue;
+        compare_bytes(region.lists[index][page % kPagesPerRegion], bytes, step.rank);
+      }
+    });
   };
-  for (const LoggedAccess& access : step.accesses) {
-    if (access.kind != LoggedAccess::Kind::kSegment || may_conflict(*access.outline)) {
-      for_each_region_access(access, compare_pages);
-    }
-  }
+  for (const LoggedAccess& access : step.accesses) for_each_region_access(access, compare_pages);
 }
 
 int64_t ConflictFinder::mark_swapped_steps() {

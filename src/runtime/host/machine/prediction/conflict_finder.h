@@ -10,23 +10,20 @@
 
 namespace heddle::runtime {
 
-// Some bytes of a line, or some whole pages of a region, that a segment reads or writes.
-struct SavedAccess {
-  uint64_t address : 62;
-  uint64_t is_region : 1;
-  uint64_t is_write : 1;
-  uint64_t mask;
-};
-
-// The lines of a page, or the pages of a region, that a segment reads and that it writes.
+// Some bytes of one page, or an image, that a segment reads or writes.
 struct AccessedPart {
-  uint64_t number : 63;
-  uint64_t is_region : 1;
-  std::array<uint64_t, 2> members;  // By whether they are written.
+  uint64_t number : 62;  // Of the page, or of the image's region.
+  uint64_t is_image : 1;
+  uint64_t is_write : 1;
+  uint64_t members;  // The lines of the page, or the pages of the image.
+  union {
+    const uint64_t* masks;     // As in ByteSet.
+    const RegionImage* image;  // After the eviction of the segment, its pages count as whole ones.
+  };
 };
 
-// Returns a superset of the bytes that `entry` reads and writes, which outlasts the entry.
-std::span<const SavedAccess> save_accesses(const SegmentEntry& entry, Arena& arena);
+// Sets outline.accessed_parts unless it is set. The outline must have an entry.
+void list_accessed_parts(const SegmentOutline& outline, Arena& arena);
 
 class ConflictFinder {
  public:
@@ -34,7 +31,7 @@ class ConflictFinder {
   explicit ConflictFinder(Arena& outline_arena) : outline_arena_(outline_arena) {}
 
   // `last_part` ends the executed schedule. get_new_index(ThreadStep) must be a permutation of its
-  // step indexes. The result is also true if a swapped segment has neither an entry nor saved
+  // step indexes. The result is also true if a swapped segment has neither an entry nor listed
   // accesses, or if the comparison would cost more than executing the window.
   bool may_swap_conflict(const StepLog::Part& last_part, auto get_new_index) {
     window_.clear();
@@ -90,17 +87,13 @@ class ConflictFinder {
   // Calls visit(region, pages, is_write, get_bytes), where get_bytes(page) returns a ByteSet.
   void for_each_region_access(const LoggedAccess& access, auto visit);
   void for_each_region_access(AddressRange range, bool is_write, auto visit);
-  static void for_each_region_access(const SegmentOutline& outline, auto visit);
-  // Returns false if `outline` has neither an entry nor saved accesses.
-  bool list_accessed_parts(const SegmentOutline& outline);
-  // Returns false if the segment is certain to conflict with no stored access.
-  bool may_conflict(const SegmentOutline& outline);
+  void for_each_region_access(const SegmentOutline& outline, auto visit);
+  void for_each_return_address(std::span<const uint64_t> stack_pointers, auto visit);
   void store_accesses(const WindowStep& step);
   void compare_accesses(const WindowStep& step);
   void compare_bytes(const AccessList& list, const ByteSet& bytes, uint32_t rank);
 
   Arena& outline_arena_;
-  std::vector<AccessedPart> parts_;  // During list_accessed_parts.
   std::vector<WindowStep> window_;
   uint64_t window_number_ = 0;
   // The comparisons and stored accesses that the window may still use. Negative after a conflict.

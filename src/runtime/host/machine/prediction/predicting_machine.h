@@ -25,7 +25,7 @@ class PredictingMachine final : public Machine {
   void set_recording(bool is_recording) { is_recording_ = is_recording; }
   void forget_schedules();
   void note_eviction(const SegmentEntry& entry) {
-    if (entry.outline != nullptr) entry.outline->saved_accesses = save_accesses(entry, arena_);
+    if (entry.outline != nullptr) list_accessed_parts(*entry.outline, arena_);
   }
   bool is_recording() const { return is_recording_; }
   uint64_t get_arena_bytes() const { return arena_.get_size_bytes(); }
