@@ -40,12 +40,12 @@ std::optional<uint64_t> TapeStore::add_tape(TapeSpan events, std::span<const Key
 
 uint64_t TapeStore::allocate_events(uint64_t size, uint64_t capacity) {
   const auto drop_tapes = [&](uint64_t end_index) {
-    while (!tapes_.empty() && AddressRange{next_index_, end_index}.contains(tapes_.front().index)) {
-      tapes_.pop_front();
-    }
+    const AddressRange indexes{next_index_, end_index};
+    while (!get_tapes().empty() && indexes.contains(get_tapes().front().index)) ++dropped_count_;
   };
   if (next_index_ + size > capacity) {
     drop_tapes(max_capacity_);
+    tapes_.erase(tapes_.begin(), tapes_.begin() + std::exchange(dropped_count_, 0));
     next_index_ = 0;
   }
   drop_tapes(next_index_ + size);
@@ -66,9 +66,10 @@ std::optional<TapeStore::Position> TapeStore::find_position(uint64_t hash,
                                                             const TapeEvent& event) const {
   const Slot slot = slots_[hash & (slot_count_ - 1)];
   if (slot.tag != hash >> kTagShift) return std::nullopt;
-  const auto tape = std::ranges::upper_bound(tapes_, uint64_t{slot.offset}, {},
+  const std::span<const Tape> tapes = get_tapes();
+  const auto tape = std::ranges::upper_bound(tapes, uint64_t{slot.offset}, {},
                                              [](const Tape& other) { return other.offsets.end; });
-  if (tape == tapes_.end() || !tape->offsets.contains(slot.offset)) return std::nullopt;
+  if (tape == tapes.end() || !tape->offsets.contains(slot.offset)) return std::nullopt;
   const TapeEvent* begin = events_ + tape->index;
   const Position position{begin, begin + (slot.offset - tape->offsets.begin),
                           begin + tape->offsets.size() - 1, tape->offsets.begin};
@@ -76,7 +77,7 @@ std::optional<TapeStore::Position> TapeStore::find_position(uint64_t hash,
 }
 
 bool TapeStore::is_old(const Position& position) const {
-  const uint64_t first_offset = tapes_.front().offsets.begin;
+  const uint64_t first_offset = get_tapes().front().offsets.begin;
   return first_offset != 0 && position.tape_id - first_offset < (end_offset_ - first_offset) / 4;
 }
 

@@ -2,8 +2,8 @@
 // only suggests positions, so it may forget or confuse its keys.
 #pragma once
 
-#include <deque>
 #include <optional>
+#include <vector>
 
 #include "runtime/host/machine/tape/tape_event.h"
 
@@ -55,13 +55,15 @@ class TapeStore {
   // Returns the index of `size` elements of events_ that no tape uses.
   uint64_t allocate_events(uint64_t size, uint64_t capacity);
   void grow_index();
+  std::span<const Tape> get_tapes() const { return std::span(tapes_).subspan(dropped_count_); }
 
   const uint64_t max_capacity_;  // In events.
   TapeEvent* const events_;
   Slot* const slots_;
   uint64_t used_count_ = 0;  // The elements of events_ that were ever written.
   uint64_t slot_count_ = 1;
-  std::deque<Tape> tapes_;  // The oldest first.
+  std::vector<Tape> tapes_;   // The oldest first.
+  size_t dropped_count_ = 0;  // The first ones, which are overwritten.
   uint64_t next_index_ = 0;
   uint64_t end_offset_ = 0;
 };
