@@ -197,10 +197,12 @@ std::optional<CheckedRange> ResultChecker::choose_trial_range() {
   }
   if (ranges.empty()) return std::nullopt;
   // Of two, the program with the faster schedules compares more records.
-  return *std::ranges::min({ranges[random_() % ranges.size()], ranges[random_() % ranges.size()]},
-                           {}, [this](const CheckedRange* range) {
-                             return programs_[range->program_index].schedule_time_ms;
-                           });
+  const CheckedRange& first = *ranges[random_() % ranges.size()];
+  const CheckedRange& second = *ranges[random_() % ranges.size()];
+  return programs_[first.program_index].schedule_time_ms <=
+                 programs_[second.program_index].schedule_time_ms
+             ? first
+             : second;
 }
 
 // Only the first trial stores the third worker's records. Those of a suspect would exclude further
