@@ -81,6 +81,7 @@ def parse_arguments() -> argparse.Namespace:
         metavar="FILE",
         help="use this running cluster and its load generators, and measure a run by its status",
     )
+    add_argument("--drain", action="store_true", help="then drain the last group under load")
     add_argument("--deadline", help="see heddle run")
     add_argument("--phase-seconds", type=float, default=15, help="time between injected faults")
     add_argument("--storage-fault", action="store_true", help="kill and restart a storage node")
@@ -356,6 +357,21 @@ def measure_cancellation(cluster: LoadedCluster, options: argparse.Namespace) ->
     return count_schedules(report) >= live_count
 
 
+def measure_drain(cluster: LoadedCluster, group_number: int) -> None:
+    name = f"storage-{group_number * len(STORAGE_NODE_NAMES)}"
+    size_mib = cluster.read_usage(name).stored_bytes >> 20
+    start_time = time.time()
+    with ThreadPoolExecutor() as pool:
+        arguments = (f"--storage-group={group_number}", "--cluster", cluster.cluster_file)
+        drain = pool.submit(cluster.run_heddle, "drain", *arguments)
+        while not drain.done():
+            cluster.wait_for_count(0)
+            time.sleep(0.2)
+        drain.result()
+    print(f"drained {size_mib} MiB in {time.time() - start_time:.1f} s", end="; ")
+    print(f"status took at most {max(cluster.status_seconds):.2f} s")
+
+
 def measure_throughput(cluster: LoadedCluster, options: argparse.Namespace) -> bool:
     """Returns whether the run lasted through the measurement."""
     names = [*cluster.list_storage_names(), *COORDINATOR_NAMES]
@@ -378,6 +394,8 @@ def measure_throughput(cluster: LoadedCluster, options: argparse.Namespace) -> b
             line += f", {last.written_bytes / last.stored_bytes:.2f} bytes written per stored byte"
         print(line)
     print_phases(cluster, acknowledgements)
+    if options.drain:
+        measure_drain(cluster, options.storage_groups - 1)
     print(f"{record_count / len(selected):.0f} records per write")
     print(f"{record_count / (end_time - start_time):.0f} records/s")
     return bool(cluster.read_status()["status"] == "running")

@@ -62,7 +62,7 @@ void put_block(ReplicaGroups& groups, const std::string& run_id, ObjectKind kind
   block.set_kind(static_cast<uint32_t>(kind));
   block.set_id(id);
   block.set_content(content.data(), content.size());
-  write_to_any_group(groups, GroupChoice::kLowestNumber, run_id,
+  write_to_any_group(groups, choose_any_group(groups, /*has_chunks=*/false),
                      make_block_write(std::move(message), std::move(block)), std::move(on_done));
 }
 

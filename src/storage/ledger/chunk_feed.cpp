@@ -50,14 +50,16 @@ void ChunkFeed::refresh_entries(const Callback<bool>& on_done) {
 
 void ChunkFeed::start_group(Group& group) {
   group.is_refreshing = true;
-  group.feed->refresh_entries([this, &group, number = refresh_number_](Result<bool> result) {
-    group.is_refreshing = false;
-    group.finished_refresh_number = number;
-    group.result = std::move(result);
-    // A listing that started before this refresh may lack a chunk that it must include.
-    if (on_refreshed_ && number != refresh_number_) start_group(group);
-    finish_refresh();
-  });
+  group.feed->refresh_entries(listed_numbers_,
+                              [this, &group, number = refresh_number_](Result<bool> result) {
+                                group.is_refreshing = false;
+                                group.finished_refresh_number = number;
+                                group.result = std::move(result);
+                                // A listing that started before this refresh may lack a chunk that
+                                // it must include.
+                                if (on_refreshed_ && number != refresh_number_) start_group(group);
+                                finish_refresh();
+                              });
 }
 
 void ChunkFeed::finish_refresh() {

@@ -35,12 +35,13 @@ ChunkRequest make_chunk_request(std::vector<std::string> chunks, bool is_write_b
 }  // namespace
 
 void write_chunks(ReplicaGroups& groups, std::vector<std::string> chunks,
-                  std::optional<uint32_t> write_back_group, Callback<> on_done) {
+                  const std::optional<GroupChoice>& write_back_choice, Callback<> on_done) {
   groups.scope.run_blocking_task<ChunkRequest>(
-      [chunks = std::move(chunks), write_back_group, run_ids = groups.reserve_run_ids]() mutable {
-        return make_chunk_request(std::move(chunks), write_back_group.has_value(), run_ids);
+      [chunks = std::move(chunks), is_write_back = write_back_choice.has_value(),
+       run_ids = groups.reserve_run_ids]() mutable {
+        return make_chunk_request(std::move(chunks), is_write_back, run_ids);
       },
-      [&groups, write_back_group, on_done = std::move(on_done)](Result<ChunkRequest> result) {
+      [&groups, write_back_choice, on_done = std::move(on_done)](Result<ChunkRequest> result) {
         if (!result.is_ok()) return on_done(result.get_error());
         ChunkRequest& request = result.get_value();
         const auto on_written = [on_done, run_id = request.run_id,
@@ -50,12 +51,10 @@ void write_chunks(ReplicaGroups& groups, std::vector<std::string> chunks,
           }
           on_done(written);
         };
-        if (write_back_group) {
-          return write_to_quorum(groups.get_replicas(*write_back_group), std::move(request.write),
-                                 on_written);
-        }
-        write_to_any_group(groups, GroupChoice::kRunGroups, request.run_id,
-                           std::move(request.write), on_written);
+        write_to_any_group(
+            groups,
+            write_back_choice ? *write_back_choice : choose_run_group(groups, request.run_id),
+            std::move(request.write), on_written);
       });
 }
 

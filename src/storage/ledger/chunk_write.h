@@ -4,9 +4,9 @@
 
 namespace heddle {
 
-// As LedgerClient::put_chunks. With `write_back_group`, they are a reader's copies of chunks of
-// that group, and overtake the run's queued uploads.
+// As LedgerClient::put_chunks. With `write_back_choice`, they are a reader's copies of stored
+// chunks, and overtake the run's queued uploads.
 void write_chunks(ReplicaGroups& groups, std::vector<std::string> chunks,
-                  std::optional<uint32_t> write_back_group, Callback<> on_done);
+                  const std::optional<GroupChoice>& write_back_choice, Callback<> on_done);
 
 }  // namespace heddle

@@ -166,8 +166,7 @@ class GroupDrain::RunMove : public std::enable_shared_from_this<RunMove> {
       v1::GetObjectsRequest remainder = request;
       remainder.mutable_ids()->DeleteSubrange(0, objects.size());
       write_to_any_group(
-          self->drain_.groups_, has_chunks ? GroupChoice::kLeastBusy : GroupChoice::kLowestNumber,
-          self->write_.run_id(),
+          self->drain_.groups_, choose_any_group(self->drain_.groups_, has_chunks),
           has_chunks ? make_chunk_write(self->write_, {std::make_move_iterator(objects.begin()),
                                                        std::make_move_iterator(objects.end())})
                      : make_block_write(self->write_, std::move(objects[0])),

@@ -60,7 +60,8 @@ GroupFeed::Page GroupFeed::parse_page(const std::string& response_bytes) {
   return page;
 }
 
-void GroupFeed::refresh_entries(const Callback<bool>& on_done) {
+void GroupFeed::refresh_entries(GroupNumbers run_numbers, const Callback<bool>& on_done) {
+  run_numbers_ = std::move(run_numbers);
   const auto on_majority = [this, on_done](bool is_caught_up) {
     const auto ids = std::make_shared<std::vector<ObjectId>>(list_minority_chunks());
     if (ids->empty()) return on_done(is_caught_up);
@@ -251,8 +252,10 @@ void GroupFeed::write_back_chunk(const ObjectId& id, const Callback<>& on_done) 
   fetch_objects(replicas_, run_id_, {id},
                 scope_.bind_callback([=, this](Result<std::vector<FetchedObject>> bytes) {
                   if (bytes.is_ok()) {
-                    return write_chunks(groups_, {std::move(bytes.get_value().front().content)},
-                                        replicas_.group_number, scope_.bind_callback(on_written));
+                    return write_chunks(
+                        groups_, {std::move(bytes.get_value().front().content)},
+                        choose_write_back_group(groups_, replicas_.group_number, run_numbers_),
+                        scope_.bind_callback(on_written));
                   }
                   // A chunk that a caught-up majority lacks has not been acknowledged.
                   if (bytes.get_error().get_code() == ErrorCode::kNotFound)

@@ -32,9 +32,10 @@ class GroupFeed {
             DeliveredChunks& delivered, EventLoop::Task on_page);
 
   // Lists a majority of the nodes to their end. A chunk that only some of them have is written back
-  // to a majority, unless a caught-up majority lacks it. The value tells whether the listed
-  // majority was caught up. It fails if a node is retired. One call at a time.
-  void refresh_entries(const Callback<bool>& on_done);
+  // to a majority, of this group or else of one that the run lists in `run_numbers`, unless a
+  // caught-up majority lacks it. The value tells whether the listed majority was caught up. It
+  // fails if a node is retired. One call at a time.
+  void refresh_entries(GroupNumbers run_numbers, const Callback<bool>& on_done);
 
  private:
   enum class ListingState : uint8_t { kRunning, kFailed, kFinished, kFinishedCaughtUp };
@@ -75,6 +76,7 @@ class GroupFeed {
   ReplicaGroups& groups_;
   ReplicaSet& replicas_;
   const std::string run_id_;
+  GroupNumbers run_numbers_;
   DeliveredChunks& delivered_;
   const EventLoop::Task on_page_;
   std::vector<NodeListing> listings_;

@@ -106,7 +106,7 @@ void LedgerClient::put_chunk(std::string chunk_bytes, Callback<> on_done) {
 }
 
 void LedgerClient::put_chunks(std::vector<std::string> chunks, Callback<> on_done) {
-  write_chunks(*groups_, std::move(chunks), /*write_back_group=*/std::nullopt, std::move(on_done));
+  write_chunks(*groups_, std::move(chunks), /*write_back_choice=*/std::nullopt, std::move(on_done));
 }
 
 void LedgerClient::get_chunk(const std::string& run_id, const ObjectId& chunk_id,

@@ -17,13 +17,20 @@ constexpr size_t kMaxUnconditionalUploadBytes = size_t{32} << 10;
 // A submission must be refused within 15 s without a majority, loading of its programs included.
 constexpr int64_t kUploadErrorTimeoutMs = 6'000;
 
+// Returns the active groups of a run that lists `numbers`.
+GroupNumbers list_active_groups(const ReplicaGroups& groups, const GroupNumbers& numbers) {
+  GroupNumbers active_numbers;
+  std::ranges::set_intersection(groups.get_map().resolve_groups(numbers),
+                                groups.list_groups(GroupState::kActive),
+                                std::back_inserter(active_numbers));
+  return active_numbers;
+}
+
 class GroupWrite : public std::enable_shared_from_this<GroupWrite> {
  public:
-  GroupWrite(ReplicaGroups& groups, GroupChoice choice, std::string run_id, QuorumRequest request,
-             Callback<> on_done)
+  GroupWrite(ReplicaGroups& groups, GroupChoice choice, QuorumRequest request, Callback<> on_done)
       : groups_(groups),
-        choice_(choice),
-        run_id_(std::move(run_id)),
+        choice_(std::move(choice)),
         request_(std::make_shared<const QuorumRequest>(std::move(request))),
         on_done_(std::move(on_done)) {}
 
@@ -37,21 +44,10 @@ class GroupWrite : public std::enable_shared_from_this<GroupWrite> {
   }
 
  private:
-  // The active groups that this write may use and has not tried.
   std::vector<ReplicaSet*> list_candidates() const {
-    GroupNumbers numbers{kFirstGroupNumber};
-    if (choice_ != GroupChoice::kRunGroups) {
-      numbers = groups_.list_groups(GroupState::kActive);
-    } else if (const auto run = groups_.groups_by_run.find(run_id_);
-               run != groups_.groups_by_run.end()) {
-      numbers = groups_.get_map().resolve_groups(run->second);
-    }
     std::vector<ReplicaSet*> candidates;
-    for (const uint32_t number : numbers) {
-      if (groups_.has_group(number) && groups_.get_map().get_state(number) == GroupState::kActive &&
-          !tried_numbers_.contains(number)) {
-        candidates.push_back(&groups_.get_replicas(number));
-      }
+    for (const uint32_t number : choice_.list_groups()) {
+      if (!tried_numbers_.contains(number)) candidates.push_back(&groups_.get_replicas(number));
     }
     return candidates;
   }
@@ -59,7 +55,7 @@ class GroupWrite : public std::enable_shared_from_this<GroupWrite> {
   // A group that hangs accumulates running writes, so it is rarely chosen.
   ReplicaSet& choose_group() const {
     std::vector<ReplicaSet*> candidates = list_candidates();
-    const bool balances_load = choice_ != GroupChoice::kLowestNumber && candidates.size() > 1;
+    const bool balances_load = choice_.prefers_least_busy && candidates.size() > 1;
     if (balances_load) {
       const uint64_t offset = groups_.scope.get_loop().generate_random_number() % candidates.size();
       std::rotate(candidates.begin(), candidates.begin() + static_cast<ptrdiff_t>(offset),
@@ -72,8 +68,7 @@ class GroupWrite : public std::enable_shared_from_this<GroupWrite> {
   }
 
   bool has_alternative() const {
-    // A client that submits a run has had no reason to read the map.
-    if (choice_ == GroupChoice::kLowestNumber) groups_.request_map();
+    if (choice_.may_need_map) groups_.request_map();
     return !std::ranges::all_of(list_candidates(), [](const ReplicaSet* replicas) {
       return has_recent_write_failure(*replicas);
     });
@@ -93,7 +88,6 @@ class GroupWrite : public std::enable_shared_from_this<GroupWrite> {
 
   ReplicaGroups& groups_;
   const GroupChoice choice_;
-  const std::string run_id_;
   const std::shared_ptr<const QuorumRequest> request_;
   Callback<> on_done_;
   std::set<uint32_t> tried_numbers_;
@@ -141,9 +135,32 @@ void ReplicaGroups::request_map() {
   refresh_map([](const Result<>&) {});
 }
 
-void write_to_any_group(ReplicaGroups& groups, GroupChoice choice, const std::string& run_id,
-                        QuorumRequest request, Callback<> on_done) {
-  std::make_shared<GroupWrite>(groups, choice, run_id, std::move(request), std::move(on_done))
+GroupChoice choose_any_group(ReplicaGroups& groups, bool has_chunks) {
+  return {[&groups] { return groups.list_groups(GroupState::kActive); }, has_chunks, !has_chunks};
+}
+
+GroupChoice choose_run_group(ReplicaGroups& groups, std::string run_id) {
+  return {[&groups, run_id = std::move(run_id)] {
+            const auto run = groups.groups_by_run.find(run_id);
+            return list_active_groups(
+                groups, run == groups.groups_by_run.end() ? GroupNumbers() : run->second);
+          },
+          /*prefers_least_busy=*/true};
+}
+
+GroupChoice choose_write_back_group(ReplicaGroups& groups, uint32_t number,
+                                    GroupNumbers run_numbers) {
+  return {[&groups, number, run_numbers = std::move(run_numbers)] {
+    GroupNumbers numbers = list_active_groups(groups, run_numbers);
+    std::erase(numbers, number);
+    numbers.insert(numbers.begin(), number);
+    return numbers;
+  }};
+}
+
+void write_to_any_group(ReplicaGroups& groups, GroupChoice choice, QuorumRequest request,
+                        Callback<> on_done) {
+  std::make_shared<GroupWrite>(groups, std::move(choice), std::move(request), std::move(on_done))
       ->start_attempt();
 }
 

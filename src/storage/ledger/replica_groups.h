@@ -41,15 +41,25 @@ class ReplicaGroups {
   std::optional<int64_t> map_request_time_ms_;
 };
 
-enum class GroupChoice : uint8_t {
-  kRunGroups,     // The least busy group of the run, for a worker's chunk.
-  kLeastBusy,     // The least busy of all groups.
-  kLowestNumber,  // For an artifact, so that runs share their blocks.
+// The groups that a write may use. They are listed anew for each attempt, since the map may change.
+struct GroupChoice {
+  std::function<GroupNumbers()> list_groups;  // The preferred one first. Each must be known.
+  bool prefers_least_busy = false;
+  bool may_need_map = false;  // A client that submits a run has had no reason to read the map.
 };
 
-// Writes `request` to a majority of one active group, and moves on to another if that fails.
-void write_to_any_group(ReplicaGroups& groups, GroupChoice choice, const std::string& run_id,
-                        QuorumRequest request, Callback<> on_done);
+// Any active group: the least busy one for chunks. Blocks go to the lowest, so that runs share
+// them.
+GroupChoice choose_any_group(ReplicaGroups& groups, bool has_chunks);
+// The least busy active group of the run, as `groups_by_run` has them.
+GroupChoice choose_run_group(ReplicaGroups& groups, std::string run_id);
+// The group `number`, in which a reader has found a chunk, or else an active one of `run_numbers`.
+GroupChoice choose_write_back_group(ReplicaGroups& groups, uint32_t number,
+                                    GroupNumbers run_numbers);
+
+// Writes `request` to a majority of one group, and moves on to another if that fails.
+void write_to_any_group(ReplicaGroups& groups, GroupChoice choice, QuorumRequest request,
+                        Callback<> on_done);
 
 // Whether a recent write to the group has failed, so that others are preferred.
 bool has_recent_write_failure(const ReplicaSet& replicas);

@@ -177,6 +177,16 @@ TEST(StorageGroupTest, ChunkInTwoGroupsCountsOnce) {
   EXPECT_EQ(client.list_chunks({1}), 2U);
 }
 
+TEST(StorageGroupTest, ReaderWritesBackToAnotherGroupWhileOneNodeIsDownAndOneIsFull) {
+  SimulatedCluster cluster(make_group_options(2));
+  DirectClient client(cluster);
+  cluster.get_disk("storage-1").set_capacity(0);
+  ASSERT_EQ(client.write_chunk(cluster.storage_names, make_numbered_chunk(0)), 2U);
+  cluster.crash_node("storage-2");
+  EXPECT_THAT(get_error_message([&] { client.list_chunks({}); }), HasSubstr("full"));
+  EXPECT_EQ(client.list_chunks({1}), 1U);
+}
+
 TEST(StorageGroupTest, SealReadsAGroupThatIsAddedBeforeItCommits) {
   SimulatedCluster cluster(make_group_options(1));
   const std::string run_id = cluster.submit_run({kShortProgram});
