@@ -1,7 +1,8 @@
 #!/bin/bash
-# Usage: start_load_host.sh CLUSTER_DIRECTORY HOST STATE_DIRECTORY WORKER_COUNT
+# Usage: start_load_host.sh CLUSTER_DIRECTORY HOST STATE_DIRECTORY WORKER_COUNT SCHEDULE_TIME_US
 # Starts one host of a synthetic load on separate machines, in the background: the nodes that the
-# cluster file assigns to HOST, or else a load generator with WORKER_COUNT workers.
+# cluster file assigns to HOST, or else a load generator with WORKER_COUNT workers,
+# each of which computes at most one record per SCHEDULE_TIME_US.
 # CLUSTER_DIRECTORY is a copy of the whole directory of `heddle cluster init`. STATE_DIRECTORY gets
 # the data, and a log and a file with the process ID of each process.
 set -euo pipefail
@@ -24,5 +25,6 @@ for name in $node_names; do
     --directory "$state_directory/$name"
 done
 if [[ -z $node_names ]]; then
-  start_process "load-${host//./-}" "$bin_directory/load_generator" "$cluster_file" "load-${host//./-}" "$4" 0 1000
+  start_process "load-${host//./-}" "$bin_directory/load_generator" "$cluster_file" "load-${host//./-}" \
+    "$4" "$5" 1000
 fi
