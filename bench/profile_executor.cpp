@@ -131,7 +131,7 @@ void print_profile(const std::string& name, const Profile& profile, int job_coun
       "imports={:.2f} misses={:.2f} evictions={} run={:.0f}% record={:.0f}% share={:.0f}% "
       "evict={:.0f}% predicted={:.1f}% predict={:.0f}% followed={:.1f}% late={:.1f}% align={:.0f}% "
       "ahead={:.0f}% ahead_used={:.0f}% "
-      "parts={:.2f} fused={:.0f} failed_fusions={}\n",
+      "parts={:.2f} fused={:.0f} failed_speculations={}\n",
       name, schedule_count, 1000 * profile.cpu_seconds / schedule_count,
       100 * get_mean(kMissAccessCount) * job_count / profile.counters[kRootAccessCount],
       get_mean(kStepCount), get_mean(kHitCount), get_mean(kImportCount), get_mean(kMissCount),
@@ -140,7 +140,7 @@ void print_profile(const std::string& name, const Profile& profile, int job_coun
       get_percent(kPredictionTicks), 100 * divide(kFollowedCount, kHitCount),
       100 * divide(kLateWriteCount, kHitCount), get_percent(kAlignmentTicks),
       100 * get_mean(kRunAheadCount), 100 * get_mean(kRunAheadUseCount), get_mean(kPartCount),
-      get_mean(kFusedStepCount), profile.counters[kFailedFusionCount]);
+      get_mean(kFusedStepCount), profile.counters[kFailedSpeculationCount]);
   for (const auto& [problem, count] : profile.counts_by_problem)
     fmt::print("  {} x {}\n", count, problem);
   std::fflush(stdout);

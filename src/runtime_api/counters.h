@@ -21,7 +21,7 @@ enum Counter {
   kFollowedCount,   // Hits that an earlier schedule's tape has supplied.
   kLateWriteCount,  // Those of them whose writes were applied after all.
   kFusedStepCount,
-  kFailedFusionCount,
+  kFailedSpeculationCount,
   kPartCount,        // Of divided segments, without each one's first part.
   kRootAccessCount,  // Of the process's first schedule, from the start of the program.
   kMissAccessCount,

@@ -1,4 +1,4 @@
-"""The steps of tight loops are fused, and that changes no record."""
+"""Fused steps and omitted stack hashes occur, and change no record."""
 
 import random
 
@@ -28,6 +28,7 @@ WRITING_LOOPS = [
     "add_with_overflow",
     "add_by_exchanges",
     "store_relaxed",
+    "add_under_ticket_lock",
     "race_once",
     "write_after_release",
     "free_once",
@@ -88,9 +89,9 @@ def test_fusion_changes_no_switch_point_of_polling_loops(client, tmp_path, level
         make_entry(binary, "saturate_backoff", 0, 40, "set_stop_flag"),
         make_entry(binary, "repeat_bounded_spin", 100, 0, "set_stop_flag"),
         make_entry(binary, "reverse_counter", 0, 400, "set_stop_flag"),
-        make_entry(binary, "count_polls", 150, 0, "stop_after_sleep"),
+        make_entry(binary, "count_polls", 150, 1, "stop_after_sleep"),
         # Its slice ends at the limit of idle steps.
-        make_entry(binary, "poll_two_flags", 1500, 0, "stop_after_sleep", max_steps=30_000),
+        make_entry(binary, "poll_two_flags", 4000, 0, "stop_after_sleep", max_steps=200_000),
         make_entry(binary, "time_polls", 900, 0, "set_stop_flag"),
         make_entry(binary, "time_polls", 1100, 0, "set_stop_flag"),
     ]
@@ -107,7 +108,7 @@ def test_fusion_hides_no_race(client, tmp_path):
         for loop, count in loops
     ]
     assert "data_race" in compare_records(client, tmp_path, entries)
-    assert max(read_profile_column(tmp_path, "failed_fusions")[:-1]) > 0
+    assert max(read_profile_column(tmp_path, "failed_speculations")[:-1]) > 0
 
 
 def test_fusion_hides_no_store_or_allocation(client, tmp_path):
@@ -137,3 +138,10 @@ def test_long_test_is_memoized_if_its_steps_are_fused(client, tmp_path):
     loop = "add_under_lock"
     entry = make_entry(binary, loop, 70_000, 0, loop, max_switch_step=2, max_steps=100_000)
     assert compare_records(client, tmp_path, [entry]) == {"pass"}
+
+
+def test_spin_that_the_root_lacks_is_detected(client, tmp_path):
+    binary = compile_program("fixtures/tight_loops.c", flags=["-O2"])
+    entry = make_entry(binary, "set_stop_flag", 1, 0, "repeat_bounded_spin")
+    assert compare_records(client, tmp_path, [entry]) == {"pass"}
+    assert read_profile_column(tmp_path, "failed_speculations")[0] > 0

@@ -12,7 +12,7 @@ namespace heddle::runtime {
 
 struct LiveFrames;
 
-inline constexpr uint32_t kMaxFusedPeriod = 4;  // In steps per iteration.
+inline constexpr uint32_t kMaxFusedPeriod = 8;  // In steps per iteration.
 // Per step. Fused steps are new more often than single ones, so they must be cheap to run.
 inline constexpr uint32_t kMaxFusedAccessCount = 64;
 inline constexpr uint32_t kMaxFusedLineCount = 32;
@@ -98,17 +98,17 @@ struct FusedSteps {
   };
 
   // Each step ends with a visit. These return at most kSpinWindowSize at either end.
-  std::span<const uint64_t> get_first_keys() const {
-    return std::span(first_keys).first(std::min<uint64_t>(step_count, kSpinWindowSize));
+  std::span<const Visit> get_first_visits() const {
+    return std::span(first_visits).first(std::min<uint64_t>(step_count, kSpinWindowSize));
   }
   std::span<const Visit> get_last_visits() const {
-    return std::span(last_visits).first(get_first_keys().size());
+    return std::span(last_visits).first(get_first_visits().size());
   }
 
-  uint64_t step_count = 0;             // A multiple of FusionPlan::period.
-  Fingerprint fingerprint;             // Of those steps alone.
-  std::bitset<4096> first_key_filter;  // By the remainder of the key.
-  std::array<uint64_t, kSpinWindowSize> first_keys{};
+  uint64_t step_count = 0;               // A multiple of FusionPlan::period.
+  Fingerprint fingerprint;               // Of those steps alone.
+  std::bitset<8192> first_visit_filter;  // By the remainders of their hashes and of their keys.
+  std::array<Visit, kSpinWindowSize> first_visits{};
   std::array<Visit, kSpinWindowSize> last_visits{};
 };
 

@@ -338,7 +338,7 @@ void describe_ending(const Scheduler& scheduler, runtime_api::ScheduleResult& re
       result.detail = result.findings.back().message +
                       " after an extended time slice; if the test ends by itself, raise max_steps";
     }
-  } else if (scheduler.get_ending() == Ending::kFailedFusion) {
+  } else if (scheduler.get_ending() == Ending::kFailedSpeculation) {
     result.summary.status = ScheduleStatus::kNeedsReplay;
   } else if (scheduler.get_ending() == Ending::kTooLongForUndoLog) {
     result.summary.status = ScheduleStatus::kNeedsReplay;

@@ -252,7 +252,7 @@ void LoopPolicy::note_arrival(bool has_polled_clock) {
   const auto verdict = state_.spins.note_arrival(thread, state_.progress.step_count,
                                                  suspended.context, suspended.request);
   if (verdict == SpinDetector::Verdict::kUndecided) {
-    state_.ending = Ending::kFailedFusion;
+    state_.ending = Ending::kFailedSpeculation;
     return;
   }
   if (verdict == SpinDetector::Verdict::kRunning) {
@@ -328,7 +328,7 @@ bool LoopPolicy::postpone_interruption(ThreadId thread) {
 
 LoopId LoopPolicy::locate_loop() {
   if (state_.is_step_fused) {
-    state_.ending = Ending::kFailedFusion;
+    state_.ending = Ending::kFailedSpeculation;
     return restricted_loops_.get_current_loop(state_.get_running_thread());
   }
   const ThreadId thread = state_.get_running_thread();

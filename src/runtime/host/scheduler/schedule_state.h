@@ -57,7 +57,7 @@ enum class Ending {
   kNoEnabledThread,
   kStepLimit,
   kTooLongForUndoLog,
-  kFailedFusion,  // The schedule must run again; see StepFusion.
+  kFailedSpeculation,  // The schedule must run again; see StepFusion and StackHashing.
 };
 
 struct ScheduleState {

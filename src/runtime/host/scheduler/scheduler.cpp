@@ -50,7 +50,7 @@ void Scheduler::execute_default_steps(uint32_t step_limit) {
 
 void Scheduler::execute_fused_steps() {
   const ThreadId thread = options_.default_thread;
-  constexpr uint32_t kSkipIntervalStepCount = 12;  // A multiple of each period.
+  constexpr uint32_t kSkipIntervalStepCount = 12;  // A multiple of the usual periods.
   const uint32_t count = std::min(fusion_.get_fused_step_count(), count_steps_with_same_choice());
   for (uint32_t index = 1; index <= count; ++index) {
     count_step({});

@@ -105,6 +105,7 @@ class Scheduler {
     return state_.call_stacks.get_stack(
         state_.stacks.find_stack_index(thread, get_thread(thread).context));
   }
+  SpinDetector& get_spin_detector() { return state_.spins; }
   const SpinDetector& get_spin_detector() const { return state_.spins; }
   const PollingLoops& get_polling_loops() const { return loops_.get_polling_loops(); }
   DeviationOffers& get_deviations() { return state_.sync.deviations; }

@@ -188,18 +188,22 @@ bool SpinDetector::add_fused_steps(ThreadId thread, const FusionPlan& plan,
   const uint32_t first = numbers.end;
   for (uint32_t number = numbers.begin; number <= first; ++number) {
     const Visit& visit = get_visit(thread, number);
-    const uint64_t key = visit.hash ^ (plan.compares_stacks ? visit.stack.top : 0);
-    if (visit.is_fused && plan.compares_stacks && visit.stack.top == 0) return false;
-    if (!steps.first_key_filter[key % steps.first_key_filter.size()]) continue;
-    const auto keys = steps.get_first_keys();
-    const size_t index = std::ranges::find(keys, key) - keys.begin();
-    if (index != keys.size() && first + index - number < kMaxLoopLength) return false;
+    const uint64_t top = plan.compares_stacks ? visit.stack.top : 0;
+    // Such a visit only makes an equal one hash its whole stack.
+    if (plan.compares_stacks && top == 0 && !visit.is_inexact) continue;
+    if (!steps.first_visit_filter[(visit.hash ^ top) % steps.first_visit_filter.size()]) continue;
+    const auto visits = steps.get_first_visits();
+    const auto is_equal = [&](const FusedSteps::Visit& other) {
+      return other.hash == visit.hash && (top == 0 || other.stack_top_hash == top);
+    };
+    const size_t index = std::ranges::find_if(visits, is_equal) - visits.begin();
+    if (index != visits.size() && first + index - number < kMaxLoopLength) return false;
   }
 
   std::array<Visit, kMaxFusedPeriod> iteration;
   for (uint32_t position = 0; position < plan.period; ++position) {
     iteration[position] = get_visit(thread, first - plan.period + position);
-    iteration[position].is_fused = true;
+    iteration[position].is_inexact = true;
   }
   const uint32_t end = first + steps.step_count;
   const Visit pending = sync_.undo_log.modify(get_visit(thread, first));
@@ -216,7 +220,7 @@ bool SpinDetector::add_fused_steps(ThreadId thread, const FusionPlan& plan,
     Visit& visit = get_visit(thread, first);
     visit.hash = pending.hash;
     visit.stack = pending.stack;
-    visit.is_fused = pending.is_fused;
+    visit.is_inexact = pending.is_inexact;
   }
   uint32_t number = end - steps.get_last_visits().size();
   for (const FusedSteps::Visit& fused : steps.get_last_visits()) {
@@ -237,15 +241,14 @@ SpinDetector::Verdict SpinDetector::find_loop(ThreadId thread, const Context& co
   if (needs_replaced_visit(thread, history.end)) save_visit(thread, history.end);
   __builtin_prefetch(&get_visit(thread, history.end + kPrefetchedVisitCount), 1);
   visit.hash = hash_arrival(context, request);
-  visit.is_fused = false;
+  visit.is_inexact = false;
   visit.stack = {};
 
   Verdict verdict = Verdict::kRunning;
   if (!get_stack_range(thread).contains(context.rsp)) {
     note_side_effect(thread);  // The extent of another stack, such as a coroutine's, is unknown.
   } else {
-    if (is_typical_of_spin(request.header))
-      visit.stack.top = sync_.machine.hash_stack_top(thread, context);
+    if (is_typical_of_spin(request.header)) hash_stack_top(thread, context, visit);
     if (history.begin != history.end) verdict = search_visits(thread, context);
   }
   get_tag(thread, history.end) = make_visit_tag(visit.hash, visit.stack.top);
@@ -272,22 +275,37 @@ void SpinDetector::for_each_match(ThreadId thread, auto matches, auto visit) con
   }
 }
 
+bool SpinDetector::has_equal_registers(ThreadId thread, const Visit& visit) const {
+  const uint32_t register_tag = make_visit_tag(visit.hash, 0);
+  bool is_found = false;
+  for_each_match(
+      thread, [=](auto tags) { return (tags ^ register_tag) >> kStackTagBits == 0; },
+      [&](uint32_t number) { return is_found = get_visit(thread, number).hash == visit.hash; });
+  return is_found;
+}
+
+void SpinDetector::hash_stack_top(ThreadId thread, const Context& context, Visit& visit) {
+  if (stack_hashing_ != StackHashing::kAlways) {
+    auto is_repeating = repeating_sites_[AddressHash()(context.rip) % repeating_sites_.size()];
+    if (stack_hashing_ == StackHashing::kLearning) {
+      is_repeating = is_repeating || has_equal_registers(thread, visit);
+    } else if (!is_repeating) {
+      visit.is_inexact = true;
+      return;
+    }
+  }
+  visit.stack.top = sync_.machine.hash_stack_top(thread, context);
+}
+
 SpinDetector::Verdict SpinDetector::search_visits(ThreadId thread, const Context& context) {
   Visit& visit = get_visit(thread, histories_[thread].end);
   StackHashes& hashes = visit.stack;
   const uint32_t register_tag = make_visit_tag(visit.hash, 0);
   if (hashes.top == 0) {
-    const auto has_register_tag = [=](auto tags) {
-      return (tags ^ register_tag) >> kStackTagBits == 0;
-    };
-    for_each_match(thread, has_register_tag, [&](uint32_t number) {
-      if (get_visit(thread, number).hash != visit.hash) return false;
-      hashes.top = sync_.machine.hash_stack_top(thread, context);
-      return true;
-    });
-    if (hashes.top == 0) return Verdict::kRunning;
+    if (!has_equal_registers(thread, visit)) return Verdict::kRunning;
+    if (visit.is_inexact) return Verdict::kUndecided;
+    hashes.top = sync_.machine.hash_stack_top(thread, context);
   }
-
   const AddressRange stack{context.rsp, get_stack_range(thread).end};
   const uint32_t tag = make_visit_tag(visit.hash, hashes.top);
   const auto has_tag = [=](auto tags) { return (tags == tag) | (tags == register_tag); };
@@ -296,7 +314,7 @@ SpinDetector::Verdict SpinDetector::search_visits(ThreadId thread, const Context
     const Visit& earlier = get_visit(thread, number);
     if (earlier.hash != visit.hash || (earlier.stack.top != hashes.top && earlier.stack.top != 0))
       return false;
-    if (earlier.is_fused) {
+    if (earlier.is_inexact) {
       verdict = Verdict::kUndecided;
       return true;
     }

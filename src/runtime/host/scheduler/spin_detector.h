@@ -35,10 +35,19 @@ class SpinDetector {
     kSpinning,
     kSpinningWithChanges,  // Each iteration changes an object and restores it, as locking does.
     kLeftLoop,             // It was disabled as spinning, but has left its loop unaided.
-    kUndecided,            // The arrival may repeat one of add_fused_steps.
+    kUndecided,            // The arrival may repeat one whose stack is unknown.
+  };
+
+  // The top of the stack matters only if the registers repeat, which never happens at most sites.
+  enum class StackHashing {
+    kAlways,
+    kLearning,      // As kAlways, and it notes the sites at which the registers repeat.
+    kAtKnownSites,  // A repetition at any other site is undecided.
   };
 
   SpinDetector(SyncState& sync, uint32_t max_loop_iterations);
+
+  void set_stack_hashing(StackHashing hashing) { stack_hashing_ = hashing; }
 
   // `thread` has reached its next visible operation. A spinning thread is disabled unless it is
   // being confirmed.
@@ -137,7 +146,7 @@ class SpinDetector {
     bool is_sleep;
     bool is_robust_lock;
     bool is_plain_load;  // Its object may change without a step.
-    bool is_fused;       // Its hashes of the stack may be unknown.
+    bool is_inexact;     // Its hashes of the stack may be unknown.
 
     bool overlaps(AddressRange range) const {
       return address < range.end && address + size > range.begin;
@@ -204,6 +213,9 @@ class SpinDetector {
     return visits_[thread].tags[number % kVisitCapacity / kTagBlockSize][number % kTagBlockSize];
   }
   Verdict find_loop(ThreadId thread, const Context& context, const Request& request);
+  // These two are for the pending `visit`.
+  void hash_stack_top(ThreadId thread, const Context& context, Visit& visit);
+  bool has_equal_registers(ThreadId thread, const Visit& visit) const;
   Verdict search_visits(ThreadId thread, const Context& context);
   // Calls `visit` with the number of each earlier visit whose tag `matches`, the latest first,
   // until that returns true.
@@ -224,6 +236,8 @@ class SpinDetector {
 
   SyncState& sync_;
   const uint32_t max_repeated_spin_count_;
+  StackHashing stack_hashing_ = StackHashing::kAlways;
+  std::bitset<16384> repeating_sites_;  // By a hash of the instruction address.
   ThreadSets sets_;
   SpinSeries spin_series_{};
   std::array<ThreadHistory, kMaxThreadCount> histories_{};

@@ -36,7 +36,7 @@ void StepFusion::enter_loop(ThreadId thread, uint32_t period) {
 }
 
 void StepFusion::abandon_loop() {
-  if (is_unconfirmed()) state_.ending = Ending::kFailedFusion;
+  if (is_unconfirmed()) state_.ending = Ending::kFailedSpeculation;
   // A loop that has been fused may be followed by another one at the same site.
   if (phase_ == Phase::kReady) repeated_step_counts_ = PeriodVector{};
   phase_ = Phase::kSearching;
@@ -47,7 +47,7 @@ void StepFusion::end_schedule() {
   leave_loop();
   // A prediction may have failed because of a wrong answer.
   if (state_.sync.machine.is_predicted()) return;
-  if (state_.ending != Ending::kFailedFusion) {
+  if (state_.ending != Ending::kFailedSpeculation) {
     failed_run_count_ = 0;
     return;
   }
@@ -127,6 +127,10 @@ void StepFusion::compare_step(const SegmentResult* segment) {
     planned.accesses = step.accesses;
     segments_[position_] = *segment;
   } else {
+    // PollingLoops would need the accesses.
+    if (plan_.has_change && loops_.get_polling_loops().is_repeating_without_progress()) {
+      return abandon_loop();
+    }
     if (plan_.has_change) step.accesses = {.has_shared_write = segment->has_shared_write};
     if (step.effect != planned.effect || step.accesses != planned.accesses) return abandon_loop();
   }

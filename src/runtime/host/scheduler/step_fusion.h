@@ -7,8 +7,8 @@
 // iteration of single steps then **confirms** them, and brings all that state up to date.
 //
 // If anything else happens before that, or if a rule needs the stack at a fused step, the schedule
-// ends with Ending::kFailedFusion and must run again. So the estimates of how many steps can be
-// fused affect only the cost.
+// ends with Ending::kFailedSpeculation and must run again. So the estimates of how many steps can
+// be fused affect only the cost.
 #pragma once
 
 #include "runtime/host/scheduler/time_policy.h"
@@ -54,7 +54,7 @@ class StepFusion {
     kConfirming,
   };
   // Element N is for a period of N + 1 steps.
-  using PeriodVector [[gnu::vector_size(4 * kMaxFusedPeriod)]] = int32_t;
+  using PeriodVector [[gnu::vector_size(4 * kMaxFusedPeriod), gnu::aligned(8)]] = int32_t;
 
   // How fusion has fared in the loops with one hash.
   struct LoopHistory {
@@ -70,8 +70,9 @@ class StepFusion {
     const auto site =
         static_cast<int32_t>(combine_hashes(context.rip + request.object, context.rsp));
     repeated_step_counts_ = (repeated_step_counts_ + 1) & (recent_sites_ == site);
-    recent_sites_ = __builtin_shufflevector(recent_sites_, PeriodVector{site}, 4, 0, 1, 2);
-    const int periods = _mm_movemask_ps(__m128(repeated_step_counts_ >= kMinRepeatedStepCount));
+    recent_sites_ =
+        __builtin_shufflevector(recent_sites_, PeriodVector{site}, 8, 0, 1, 2, 3, 4, 5, 6);
+    const int periods = _mm256_movemask_ps(__m256(repeated_step_counts_ >= kMinRepeatedStepCount));
     if (periods != 0) [[unlikely]] {
       enter_loop(thread, std::countr_zero(static_cast<unsigned>(periods)) + 1);
     }

@@ -54,6 +54,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     machine_.take_snapshot(scheduler_.get_detector(), undo_log_);
     undo_log_.start_logging();
     if (monitor_marking == MonitorMarking::kOff) scheduler_.enable_fusion();
+    scheduler_.get_spin_detector().set_stack_hashing(SpinDetector::StackHashing::kLearning);
     add_checkpoint();
   }
 
@@ -223,10 +224,12 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     const uint64_t earlier_miss_tick_count = machine_.get_miss_tick_count();
     auto [tick_count, step_count] =
         run_steps(std::min(step, last_executed_step_), false, prefix, request, result);
-    while (scheduler_.has_ended() && scheduler_.get_ending() == Ending::kFailedFusion) {
-      ++counters_[runtime_api::kFailedFusionCount];
+    while (scheduler_.has_ended() && scheduler_.get_ending() == Ending::kFailedSpeculation) {
+      ++counters_[runtime_api::kFailedSpeculationCount];
+      scheduler_.get_spin_detector().set_stack_hashing(SpinDetector::StackHashing::kLearning);
       tick_count += run_steps(0, false, prefix, request, result = {}).tick_count;
     }
+    scheduler_.get_spin_detector().set_stack_hashing(SpinDetector::StackHashing::kAtKnownSites);
     const uint64_t miss_tick_count = machine_.get_miss_tick_count() - earlier_miss_tick_count;
     policy_.note_execution({tick_count - miss_tick_count, step_count}, miss_tick_count,
                            machine_.get_segments_hash());

@@ -164,10 +164,12 @@ bool FusionRunner::has_planned_accesses(const SegmentResult& result) const {
 void FusionRunner::describe_steps(FusedSteps& steps) const {
   steps.step_count = visits_.size();
   steps.fingerprint = fingerprint_;
-  const size_t count = steps.get_first_keys().size();
+  const size_t count = steps.get_first_visits().size();
   for (size_t index = 0; index < count; ++index) {
-    steps.first_keys[index] = visits_[index].get_key();
-    steps.first_key_filter.set(steps.first_keys[index] % steps.first_key_filter.size());
+    const FusedSteps::Visit& visit = steps.first_visits[index] = visits_[index];
+    for (const uint64_t key : {visit.hash, visit.get_key()}) {
+      steps.first_visit_filter.set(key % steps.first_visit_filter.size());
+    }
     steps.last_visits[index] = visits_[visits_.size() - count + index];
   }
 }
