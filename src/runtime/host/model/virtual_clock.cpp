@@ -8,6 +8,10 @@ constexpr int64_t kReadingsPerDoubling = 64;
 constexpr int64_t kMaxExactSleepCount = 1024;
 constexpr uint64_t kRecentAccessLimit = 1000;
 
+// A program that times this many accesses may divide by the result, in milliseconds.
+constexpr uint64_t kTimedWorkAccessCount = 500'000;
+constexpr uint64_t kTimedWorkDurationNs = 1'000'000;
+
 // Readings grow once their weight is that of max_steps / kExactReadingDivisor ordinary ones. Short
 // iterations of the only thread are cheap and have no switch points, so their weight is 1.
 constexpr int64_t kReadingWeight = 16;
@@ -29,9 +33,11 @@ void VirtualClock::add_reading(const Reading& reading, uint64_t max_duration_ns)
   State& state = undo_log_.modify(state_);
   is_loop_probed_ = may_be_in_bounded_loop(reading);
   // CounterProbe needs one more long reading.
-  const uint64_t duration_ns = std::min(
-      get_probed_reading_count() > 1 ? kMinReadingDurationNs : grow_reading_duration_ns(reading),
-      max_duration_ns);
+  uint64_t duration_ns =
+      get_probed_reading_count() > 1 ? kMinReadingDurationNs : grow_reading_duration_ns(reading);
+  if (reading.access_count >= kTimedWorkAccessCount && !keeps_readings_short_)
+    duration_ns = std::max(duration_ns, kTimedWorkDurationNs);
+  duration_ns = std::min(duration_ns, max_duration_ns);
   state.time_ns += duration_ns;
   state.cpu_time_ns += duration_ns;
   state.recent_access_budget = kRecentAccessLimit;

@@ -23,6 +23,7 @@ struct ScheduleProgress {
   uint64_t enabled_sets_hash;        // The sum over the steps at which last_enabled has changed.
   uint64_t queried_name_mask;        // As in Record.
   uint64_t batched_operation_count;  // See atomic_batches.h.
+  uint64_t carried_access_count;     // Timed work before a reading that begins a step.
   uint32_t step_count;
   uint32_t first_creation_step;
   uint32_t last_atomic_change_step;

@@ -184,6 +184,7 @@ void TimePolicy::note_segment(const SegmentResult& segment) {
     clock_.note_change();
     counter_probe_.note_shared_write();
   }
+  if (has_read_clock_) timed_access_count_ += segment.access_count;
   if (clock_.has_recent_reading()) {
     clock_.note_accesses(segment.access_count + 1);
     // That service carries the result of a system call that the host has executed.
@@ -236,8 +237,11 @@ Word TimePolicy::read_program_clock(const Context& context, bool can_begin_step)
   // Without an earlier reading or a deadline, a delay would only shift all times.
   if (clock_.get_time_ns() == 0 && deadlines_.get_timed_threads().empty()) return read_clock_ns();
   // Main's start is no step, and a schedule that deviates in the first creation is not memoized.
-  if (can_begin_step && (state_.progress.step_count == 0 || state_.is_first_creation))
+  if (can_begin_step && (state_.progress.step_count == 0 || state_.is_first_creation)) {
+    state_.undo_log.modify(state_.progress).carried_access_count =
+        has_read_clock_ ? timed_access_count_ : 0;
     return kNeedsStepReply;
+  }
   if (state_.offer_at_first_call(ChoiceKind::kLateReading, context)) {
     // The delay prolongs a pending stall below max_stall only up to that limit.
     const uint64_t max_stall_ns = state_.settings.get_max_stall_ns();
@@ -260,9 +264,12 @@ uint64_t TimePolicy::read_clock_ns(bool is_equal) {
   has_polled_clock_ |= clock_.is_polled();
   state_.update_candidates();
   const uint64_t begin_ns = clock_.get_time_ns();
+  const bool is_repeated = std::exchange(has_read_clock_, true);
   deadlines_.add_reading(
-      {thread, std::exchange(has_read_clock_, true), state_.sync.unfinished_threads.size() == 1},
+      {thread, is_repeated, state_.sync.unfinished_threads.size() == 1,
+       is_repeated ? timed_access_count_ : std::exchange(state_.progress.carried_access_count, 0)},
       is_equal, state_.waiting);
+  timed_access_count_ = 0;
   if (const int64_t count = clock_.get_probed_reading_count();
       count != 0 && counter_probe_.add_reading(state_.sync.machine, thread,
                                                state_.threads[thread].context, count - 1)) {

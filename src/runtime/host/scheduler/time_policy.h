@@ -126,6 +126,7 @@ class TimePolicy {
   // These last for one step.
   bool has_read_clock_ = false;
   bool has_polled_clock_ = false;
+  uint64_t timed_access_count_ = 0;  // Since the last reading, if has_read_clock_.
   CounterProbe counter_probe_;
   ThreadSet earlier_waiters_;  // Under TimeControl::kShowStallsAfterWakeups.
 };
