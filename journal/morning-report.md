@@ -75,3 +75,6 @@ each template function. So coordinators, workers and storage nodes ran unoptimiz
 | The dashboard's view | 0.18 s | 0.87 s |
 
 The slowest text `status` of the 100,000 took 2.9 s, right after the submission. The JSON report has 156 MB.
+
+After that table, `JsonObject` replaced the library's constructor for the two large objects of a program. With 20,000 programs, `status --format json` went from 0.76 and 0.94 s of user time
+to 0.35 to 0.41 s (alternating runs, equal output).

@@ -10,6 +10,24 @@ namespace heddle {
 
 using Json = nlohmann::ordered_json;
 
+// An object from members with distinct keys. The constructor of Json would build an array for each
+// member, search for each key, and copy all members whenever the object grows.
+struct JsonObject {
+  struct Member {
+    const char* key;
+    mutable Json value;  // It is moved out of the initializer list.
+  };
+
+  JsonObject(std::initializer_list<Member> members) {
+    auto& object = json.get_ref<Json::object_t&>();
+    object.reserve(members.size() + kSpareMemberCount);
+    for (const Member& member : members) object.emplace_back(member.key, std::move(member.value));
+  }
+
+  static constexpr size_t kSpareMemberCount = 3;
+  Json json = Json::object();
+};
+
 template <typename Value>
 Json convert_optional(const std::optional<Value>& value) {
   return value ? Json(*value) : Json();

@@ -59,7 +59,7 @@ Json build_estimate_json(const ProgramProgress& progress) {
 Json build_program_statistics(const RunReport& report, size_t index) {
   const ProgramResult& result = report.result.programs[index];
   const ResultStatistics& statistics = result.statistics;
-  Json json = {
+  JsonObject object = {
       {"repeated_count", statistics.repeated_count},
       {"reused_count", statistics.reused_count},
       {"checked_count", statistics.checked_count},
@@ -71,6 +71,7 @@ Json build_program_statistics(const RunReport& report, size_t index) {
       {"stored_bytes", statistics.stored_bytes},
       {"fallback_reasons",
        build_json_array(sort_fallback_counts(statistics.fallback_counts), build_fallback_json)}};
+  Json json = std::move(object.json);
   if (const std::optional<int64_t> core_ms = estimate_next_length_core_ms(result)) {
     json["next_length"] = {{"max_switches", *result.completed_switches + 1},
                            {"unexplored_count", result.next_length_unexplored_count},
@@ -84,7 +85,7 @@ Json build_program_statistics(const RunReport& report, size_t index) {
   return json;
 }
 
-Json build_program_json(const RunReport& report, size_t index) {
+JsonObject build_program_json(const RunReport& report, size_t index) {
   const ProgramSpec& program = report.run.programs[index];
   const ProgramResult& result = report.result.programs[index];
   Json bugs = Json::array();
@@ -187,7 +188,7 @@ Json build_run_json(const RunReport& report) {
 
 Json build_annotated_program_json(const RunReport& report, size_t index,
                                   const ReportOptions& options) {
-  Json program = build_program_json(report, index);
+  Json program = build_program_json(report, index).json;
   program["model"] = describe_model(report.run.programs[index].settings);
   for (const std::string& note : list_fallback_notes(report.result.programs[index])) {
     program["notes"].push_back(note);
@@ -233,8 +234,9 @@ Json build_page_json(const RunReport& report, const ReportOptions& options) {
 }
 
 std::string format_json_report(const RunReport& report) {
-  return serialize_with_programs(build_run_json(report), report.run.programs.size(),
-                                 [&](size_t index) { return build_program_json(report, index); });
+  return serialize_with_programs(
+      build_run_json(report), report.run.programs.size(),
+      [&](size_t index) { return build_program_json(report, index).json; });
 }
 
 std::string format_annotated_json_report(const RunReport& report, const ReportOptions& options) {
