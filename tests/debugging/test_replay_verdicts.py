@@ -14,6 +14,7 @@ def check_replay_is_refused(run, prefix):
 
 
 def test_schedule_that_a_limit_blocks(client):
+    """In batches, 32 operations count as one step. The root uses over half of the 6,400 steps."""
     binary = compile_text("""#include "test_threads.h"
         static atomic_int is_started, count;
         static void start_helper(void) { is_started = 1; }
@@ -21,7 +22,7 @@ def test_schedule_that_a_limit_blocks(client):
         int main(void) {
           start_thread(start_helper);
           start_thread(do_nothing);
-          for (int index = is_started ? 7000 : 2000; index > 0; --index) ++count;
+          for (int index = is_started ? 300000 : 100000; index > 0; --index) ++count;
         }""")
     run = client.explore_program(
         binary, options=["--bound=1", "--max-steps=100", "--max-switch-step=2"]
