@@ -33,6 +33,7 @@ struct Options {
   // In schedules per thread of the program. Half as many come first, as the window's warm-up.
   uint64_t window_size = 4;
   bool prints_samples = false;
+  bool uses_replay = false;
 };
 
 struct Measurement {
@@ -68,12 +69,20 @@ struct ProgramTask {
   }
 };
 
+uint64_t hash_record(const Record& record) {
+  uint64_t hash = record.fingerprint + record.findings.size();
+  for (const SwitchPointSpan& span : record.switch_points) {
+    hash = 31 * hash + (uint64_t{span.first_step} + 1) * span.step_count * span.alternatives.size();
+  }
+  return hash;
+}
+
 // A production executor with a cache of its own.
 class Job {
  public:
-  explicit Job(const ProgramTask& task)
+  Job(const ProgramTask& task, ExecutorKind kind)
       : limits_(task.limits),
-        executor_(create_executor(task.program, ExecutorKind::kAuto, directory_.get_path())) {}
+        executor_(create_executor(task.program, kind, directory_.get_path())) {}
 
   Executor& get_executor() { return *executor_; }
 
@@ -92,6 +101,7 @@ class Job {
         Prefix key = schedule.prefix;
         for (PrefixEntry& entry : std::span(key).subspan(is_chain ? chain_index : key.size()))
           entry.step = std::max(entry.step + total_count / 2, window) - window;
+        record_hashes_.clear();
         walk.emplace(schedule.preemption_count, limits_.max_switches, KeyRange{std::move(key)});
       }
       run_window(*walk, window_size / 2);
@@ -111,16 +121,18 @@ class Job {
     constexpr size_t kBatchSize = 32;
     constexpr uint32_t kBatchTimeMs = 3'600'000;
     Measurement measurement{.core_seconds = -get_core_seconds()};
-    while (measurement.schedule_count < schedule_count && !walk.is_finished()) {
-      walk.plan_batch(std::min(kBatchSize, schedule_count - measurement.schedule_count));
+    while (record_hashes_.size() < schedule_count && !walk.is_finished()) {
+      walk.plan_batch(std::min(kBatchSize, schedule_count - record_hashes_.size()));
       walk.accept_executions(walk.execute_batch(*executor_, kBatchTimeMs),
                              [&](Execution& execution) {
                                ++measurement.schedule_count;
                                measurement.fallback_count += execution.fallback_reason.has_value();
-                               measurement.record_hash +=
-                                   execution.record.fingerprint + execution.record.findings.size();
+                               record_hashes_.push_back(hash_record(execution.record));
                              });
     }
+    const auto end = record_hashes_.begin() + std::min(record_hashes_.size(), schedule_count);
+    measurement.record_hash = std::accumulate(record_hashes_.begin(), end, uint64_t{0});
+    record_hashes_.erase(record_hashes_.begin(), end);
     measurement.core_seconds += get_core_seconds();
     return measurement;
   }
@@ -128,6 +140,8 @@ class Job {
   const TreeLimits limits_;
   const TemporaryDirectory directory_;
   const std::unique_ptr<Executor> executor_;
+  // A batch may end a few records after its window. They count for the next window's hash.
+  std::vector<uint64_t> record_hashes_;
 };
 
 // A job stays with its program while that has samples left, as a worker does.
@@ -137,7 +151,7 @@ void run_samples(std::vector<ProgramTask>& tasks, std::mutex& mutex, const Optio
     ProgramTask& task =
         *std::ranges::max_element(tasks, {}, &ProgramTask::estimate_unstarted_seconds);
     if (task.estimate_unstarted_seconds() == 0) return;
-    Job job(task);
+    Job job(task, options.uses_replay ? ExecutorKind::kReplay : ExecutorKind::kAuto);
     while (task.started_count < task.sample.schedules.size()) {
       const SampledSchedule& schedule = task.sample.schedules[task.started_count++];
       lock.unlock();
@@ -189,8 +203,8 @@ void predict_suite(const Options& options) {
     task.program = load_program(
         {entry.base_directory, entry.command, entry.options.files, entry.options.environment});
     task.limits = {static_cast<uint32_t>(*entry.options.bound), entry.options.max_switches};
-    task.sample =
-        sample_tree(Job(task).get_executor(), task.limits, options.sample_count, options.seed);
+    task.sample = sample_tree(Job(task, ExecutorKind::kAuto).get_executor(), task.limits,
+                              options.sample_count, options.seed);
   });
   std::mutex mutex;
   run_in_parallel(options.job_count, options.job_count,
@@ -215,6 +229,8 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--warm-up-windows", options.warm_up_window_count);
   app.add_option("--window-size", options.window_size, "Measured schedules per window and thread");
   app.add_flag("--print-samples", options.prints_samples);
+  app.add_flag("--replay", options.uses_replay,
+               "Use the reference executor, for its record hashes");
   CLI11_PARSE(app, argument_count, arguments);
   heddle::predict_suite(options);
 } catch (const std::exception& error) {
