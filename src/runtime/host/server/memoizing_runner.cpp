@@ -158,6 +158,9 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
       predictor_.forget_schedules();
     }
     machine_.set_external_bytes(predictor_.get_arena_bytes());
+    if (!machine_.is_cache_full()) return;
+    predictor_.discard_free_memory();
+    machine_.set_external_bytes(predictor_.get_arena_bytes());
     if (machine_.is_cache_full()) {
       return_to_step(0);
       machine_.shrink_cache(std::bind_front(&PredictingMachine::note_eviction, &predictor_));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <new>
 #include <span>
+#include <utility>
 
 #include "runtime/host/support/host_allocator.h"
 #include "runtime/host/support/system.h"
@@ -39,16 +40,20 @@ class Arena {
 
   uint64_t get_size_bytes() const { return used_.size(); }
 
-  // These two free all objects. The first keeps the pages for the next ones.
-  void reuse_memory() { used_.end = used_.begin; }
-  void clear() {
-    discard_memory(used_);
-    reuse_memory();
+  // With the memory of freed objects.
+  uint64_t get_resident_bytes() const { return std::max(used_.end, resident_end_) - begin_; }
+
+  // Frees all objects, and keeps the pages for the next ones.
+  void clear() { resident_end_ = std::max(resident_end_, std::exchange(used_.end, used_.begin)); }
+  void discard_free_memory() {
+    if (resident_end_ > used_.end) discard_memory({used_.end, resident_end_});
+    resident_end_ = 0;
   }
 
  private:
   const uint64_t begin_ = to_address(reserve_growing_memory(64 * kGibibyte));
   AddressRange used_{begin_, begin_};
+  uint64_t resident_end_ = 0;
 };
 
 }  // namespace heddle::runtime

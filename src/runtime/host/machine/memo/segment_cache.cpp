@@ -63,7 +63,7 @@ SegmentEntry& SegmentCache::add_entry(std::unique_ptr<SegmentEntry> new_entry) {
 }
 
 void SegmentCache::insert_entry(uint64_t path_hash, SegmentEntry* entry) {
-  entry->links.path_hash = path_hash;
+  entry->usage.path_hash = path_hash;
   nodes_[path_hash] = {entry};
 }
 
@@ -77,9 +77,9 @@ void SegmentCache::evict_entries(const EvictionHandler& handle_eviction) {
   for (const std::unique_ptr<SegmentEntry>& entry : std::span(middle, entries_.end())) {
     handle_eviction(*entry);
     is_cached_[entry->usage.serial_number] = false;
-    const auto node = nodes_.find(entry->links.path_hash);
+    const auto node = nodes_.find(entry->usage.path_hash);
     if (node != nodes_.end() && node->second.entry == entry.get())
-      nodes_.erase(entry->links.path_hash);
+      nodes_.erase(entry->usage.path_hash);
   }
   entries_.erase(middle, entries_.end());
   last_entry_ = nullptr;

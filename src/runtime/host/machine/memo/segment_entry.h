@@ -135,6 +135,7 @@ struct SegmentEntry {
   // For the caches.
   struct Usage {
     uint64_t serial_number = 0;
+    uint64_t path_hash = 0;  // In the SegmentCache. It is mostly the same after an eviction.
     uint64_t unexported_tick_count = 0;  // How long the segment ran, until peers are offered it.
     uint64_t last_use = 0;
     uint64_t hit_count = 0;
@@ -157,7 +158,6 @@ struct SegmentEntry {
   std::vector<uint64_t> masks;  // Of `individual_accesses`.
   std::unique_ptr<FusedSteps> fused_steps;
   struct Links {
-    uint64_t path_hash = 0;
     // The entry that followed this one last, and whether it did so the time before too.
     SegmentEntry* successor = nullptr;
     bool has_stable_successor = false;

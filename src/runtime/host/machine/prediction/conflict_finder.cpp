@@ -208,7 +208,7 @@ bool ConflictFinder::check_window() {
     }
   }
   ++window_number_;
-  arena_.reuse_memory();
+  arena_.clear();
   budget_ = kBudgetPerWindow + kBudgetPerStep * std::ssize(window_);
   for (const WindowStep& step : window_) {
     if (&window_.back() - &step >= kPrefetchedStepCount)

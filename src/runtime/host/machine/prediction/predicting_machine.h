@@ -28,7 +28,9 @@ class PredictingMachine final : public Machine {
     if (entry.outline != nullptr) list_accessed_parts(*entry.outline, arena_);
   }
   bool is_recording() const { return is_recording_; }
-  uint64_t get_arena_bytes() const { return arena_.get_size_bytes(); }
+  uint64_t get_arena_bytes() const { return arena_.get_resident_bytes(); }
+  // Of the schedules that it has forgotten.
+  void discard_free_memory() { arena_.discard_free_memory(); }
   uint64_t get_size_bytes() const { return arena_.get_size_bytes() + answers_.get_size_bytes(); }
 
   // Call after each checkpoint of the undo log is taken or restored. A checkpoint from within a

@@ -104,7 +104,8 @@ void TapeFollower::add_applied_segment(const SegmentEntry& entry, bool is_new) {
 inline void TapeFollower::append_segment(const SegmentEntry& entry) {
   const uint64_t hash = AddressHash()(entry.usage.serial_number);
   const uint64_t index = end_ - 1 - begin_;
-  std::array<uint64_t, kKeyKindCount>& states = undo_log_.modify(key_states_);
+  auto& [states, path_hash_sum] = undo_log_.modify(hashes_);
+  path_hash_sum += entry.usage.path_hash;
   ThreadHashes& hashes = undo_log_.modify(thread_hashes_[entry.key.thread]);
   const uint64_t recent_hash = (hashes.recent_segments << 64 / kRecentSegmentCount) + hash;
   states[kLastSegments] += hash - std::exchange(hashes.last_segment, hash);

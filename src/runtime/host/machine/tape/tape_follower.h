@@ -65,8 +65,8 @@ class TapeFollower {
     return end_ - begin_;
   }
   void roll_back(uint64_t position);
-  // Of the multiset of the current tape's segments.
-  uint64_t get_segments_hash() const { return key_states_[kAllSegments]; }
+  // Of the multiset of the current tape's segments. An eviction of them mostly does not change it.
+  uint64_t get_segments_hash() const { return hashes_.path_hash_sum; }
   // Call at the end of a schedule whose accesses to freed bytes are all watched.
   void offer_tape();
   // Call this at position 0, before entries are evicted.
@@ -137,7 +137,10 @@ class TapeFollower {
   TapeEvent* query_ = nullptr;                 // Until end_query.
   TapeEvent* query_inputs_ = begin_;
   const TapeEvent* known_query_ = nullptr;  // The same query on the reference, or null.
-  std::array<uint64_t, kKeyKindCount> key_states_{};
+  struct Hashes {
+    std::array<uint64_t, kKeyKindCount> key_states;
+    uint64_t path_hash_sum;
+  } hashes_{};
   std::array<ThreadHashes, kMaxThreadCount> thread_hashes_{};
   std::vector<TapeStore::Key> keys_;  // Since the last rollback.
 
