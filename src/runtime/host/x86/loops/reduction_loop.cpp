@@ -528,6 +528,10 @@ std::optional<ReductionLoop> find_reduction_loop(GuestCode& code, uint64_t addre
   std::optional<ReductionLoop> loop = analysis.finish_loop();
   if (loop && loop->accumulators.size() == 1) {
     loop->affine_accumulator = find_affine_accumulator(body, loop->accumulators[0]);
+    if (loop->affine_accumulator &&
+        loop->affine_accumulator->low_mask >= InterleavedLoop::kLaneCount - 1) {
+      loop->interleaved = interleave_loop(body, loop->accumulators[0]);
+    }
   }
   return loop;
 }

@@ -9,6 +9,7 @@
 #include "runtime/host/support/content_hash.h"
 #include "runtime/host/x86/guest_code.h"
 #include "runtime/host/x86/loops/affine_accumulator.h"
+#include "runtime/host/x86/loops/interleaved_loop.h"
 
 namespace heddle::runtime {
 
@@ -71,6 +72,7 @@ struct ReductionLoop {
   // The other registers that an iteration passes to the next one.
   std::vector<Register> accumulators;
   std::optional<AffineAccumulator> affine_accumulator;
+  std::optional<InterleavedLoop> interleaved;  // Only if several start values need a run.
   // The linear values on which the accumulators depend.
   std::vector<LinearValue> parameters;
   // Identifies the accumulators' next values as a function of the accumulators, the parameters and

@@ -17,6 +17,8 @@ constexpr uint64_t kChunkIterationCount = uint64_t{1} << 16;
 constexpr uint32_t kToleratedShortRunCount = 3;
 constexpr uint32_t kMaxBypassExponent = 12;
 
+constexpr size_t kFirstAccumulatorIndex = 3;  // In a key.
+
 constexpr std::array kCalleeSavedRegisters{kRbx, kRbp, kR12, kR13, kR14, kR15};
 
 // Returns where a translator exit keeps each register of the guest.
@@ -81,23 +83,9 @@ bool ReductionRunner::is_loop_boundary(uint64_t guest_address) {
   return find_site(guest_address) != nullptr || exit_addresses_.contains(guest_address);
 }
 
-void ReductionRunner::emit_loop_entry(Assembler& assembler, uint64_t guest_address) {
-  if (find_site(guest_address) == nullptr) return;
-  LoopSite& site = *sites_.at(guest_address);
-  site.bypass_count = &cache_.add_counter(0);
-  site.run_iterations = reinterpret_cast<void (*)()>(to_pointer(emit_iterations(site.loop)));
-
-  assembler.emit_operation(kSubtract, to_memory(*site.bypass_count), 1, sizeof(int32_t));
-  assembler.emit_branch(kSign, cache_.cold.get_address());
-  cache_.emit_exit({TranslatorExit::Kind::kReductionLoop, guest_address});
-  site.continuation = cache_.cold.get_address();
-  cache_.emit_context_load();
-  cache_.cold.emit_jump(assembler.get_address());
-}
-
 // The code takes the registers and the iteration count from TranslatorData::reduction_frame, and
-// returns the accumulators there.
-uint64_t ReductionRunner::emit_iterations(const ReductionLoop& loop) {
+// returns the registers there.
+ReductionRunner::LoopFunction ReductionRunner::emit_iterations(auto emit_body) {
   Assembler& assembler = cache_.optimized.side;
   const ReductionFrame& frame = get_translator_data().reduction_frame;
   const auto for_each_host_register = [](auto visit) {
@@ -112,22 +100,43 @@ uint64_t ReductionRunner::emit_iterations(const ReductionLoop& loop) {
   }
   assembler.align_with_nops(32);
   const uint64_t loop_code = assembler.get_address();
-  for (const Instruction* instruction : loop.instructions) {
-    if (instruction->relative_address != 0) {
-      assembler.emit_move_immediate(instruction->destination, instruction->relative_address);
-    } else {
-      assembler.emit_copy(instruction->address, instruction->next - instruction->address);
-    }
-  }
+  emit_body(assembler);
   assembler.emit_operation(kSubtract, to_memory(frame.iteration_count), 1, sizeof(uint64_t));
   assembler.emit_branch(kNotZero, loop_code);
-  for (const Register reg : loop.accumulators) {
-    assembler.emit_store(to_memory(frame.registers[reg]), reg);
+  for (size_t index = 0; index < kRegisterCount; ++index) {
+    assembler.emit_store(to_memory(frame.registers[index]), static_cast<Register>(index));
   }
   for_each_host_register(
       [&](Register reg) { assembler.emit_load(reg, to_memory(frame.host_registers[reg])); });
   assembler.emit_bytes({0xc3});  // ret
-  return entry;
+  return reinterpret_cast<LoopFunction>(to_pointer(entry));
+}
+
+void ReductionRunner::emit_loop_entry(Assembler& assembler, uint64_t guest_address) {
+  if (find_site(guest_address) == nullptr) return;
+  LoopSite& site = *sites_.at(guest_address);
+  site.bypass_count = &cache_.add_counter(0);
+  site.run_iterations = emit_iterations([&](Assembler& body) {
+    for (const Instruction* instruction : site.loop.instructions) {
+      if (instruction->relative_address != 0) {
+        body.emit_move_immediate(instruction->destination, instruction->relative_address);
+      } else {
+        body.emit_copy(instruction->address, instruction->next - instruction->address);
+      }
+    }
+  });
+  if (const std::optional<InterleavedLoop>& interleaved = site.loop.interleaved) {
+    site.run_lanes = emit_iterations([&](Assembler& body) {
+      body.emit_copy(to_address(interleaved->code.data()), interleaved->code.size());
+    });
+  }
+
+  assembler.emit_operation(kSubtract, to_memory(*site.bypass_count), 1, sizeof(int32_t));
+  assembler.emit_branch(kSign, cache_.cold.get_address());
+  cache_.emit_exit({TranslatorExit::Kind::kReductionLoop, guest_address});
+  site.continuation = cache_.cold.get_address();
+  cache_.emit_context_load();
+  cache_.cold.emit_jump(assembler.get_address());
 }
 
 uint64_t ReductionRunner::skip_iterations(uint64_t guest_address, ScratchRegisters& registers) {
@@ -228,15 +237,48 @@ ReductionRunner::Accumulators ReductionRunner::find_result(const LoopSite& site,
       add_content_to_key(get_stream_range(loop, stream, variables, iteration_count));
     }
   }
-  const ContentHash key = hash_content(key_words_.data(), std::span(key_words_).size_bytes());
-
+  const ContentHash key = hash_key();
   ResultSet& results = results_[key.high % kSetCount];
   if (auto* known = std::ranges::find(results, key, &Result::key); known != results.end()) {
     return known->accumulators;
   }
+  const Accumulators result = loop.interleaved ? compute_lanes(site, variables, iteration_count)
+                                               : compute_result(site, variables, iteration_count);
+  add_result({key, result});
+  return result;
+}
+
+ContentHash ReductionRunner::hash_key() const {
+  return hash_content(key_words_.data(), std::span(key_words_).size_bytes());
+}
+
+void ReductionRunner::add_result(const Result& result) {
+  ResultSet& results = results_[result.key.high % kSetCount];
   std::shift_right(results.begin(), results.end(), 1);
-  results[0] = {key, compute_result(site, variables, iteration_count)};
-  return results[0].accumulators;
+  results[0] = result;
+}
+
+ReductionRunner::Accumulators ReductionRunner::compute_lanes(const LoopSite& site,
+                                                             const LoopVariables& variables,
+                                                             uint64_t iteration_count) {
+  const auto& lanes = site.loop.interleaved->registers;
+  const Register accumulator = site.loop.accumulators[0];
+  ReductionFrame& frame = get_translator_data().reduction_frame;
+  // A lane's registers are unused ones of the first lane.
+  for (size_t lane = 0; lane < lanes.size(); ++lane) {
+    for (size_t index = 0; index < kRegisterCount; ++index) {
+      if (lane == 0 || lanes[lane][index] != lanes[0][index])
+        frame.registers[lanes[lane][index]] = variables[index];
+    }
+    frame.registers[lanes[lane][accumulator]] ^= lane;
+  }
+  frame.iteration_count = iteration_count;
+  site.run_lanes();
+  for (size_t lane = 1; lane < lanes.size(); ++lane) {
+    key_words_[kFirstAccumulatorIndex] = variables[accumulator] ^ lane;
+    add_result({hash_key(), {frame.registers[lanes[lane][accumulator]]}});
+  }
+  return {frame.registers[accumulator]};
 }
 
 ReductionRunner::Accumulators ReductionRunner::compute_result(const LoopSite& site,

@@ -41,7 +41,8 @@ class ReductionRunner {
     uint64_t continuation;     // Loads the callee-saved registers and jumps to the translation.
     // This many entries into the loop do not call the host. Loops that are short get more.
     int32_t* bypass_count;
-    uint32_t short_run_count = 0;  // Consecutive ones.
+    uint32_t short_run_count = 0;   // Consecutive ones.
+    void (*run_lanes)() = nullptr;  // The same as run_iterations for ReductionLoop::interleaved.
   };
 
   using Accumulators = std::array<uint64_t, kMaxAccumulatorCount>;
@@ -54,7 +55,9 @@ class ReductionRunner {
 
   // Returns null unless a supported loop starts at `guest_address`.
   LoopSite* find_site(uint64_t guest_address);
-  uint64_t emit_iterations(const ReductionLoop& loop);
+  using LoopFunction = void (*)();
+  // `emit_body` emits one iteration.
+  LoopFunction emit_iterations(auto emit_body);
   // Returns false, and changes no register, unless it can run the iterations without a fault.
   bool try_skip_iterations(const LoopSite& site, LoopVariables& variables);
   bool can_read_operands(const ReductionLoop& loop, const LoopVariables& variables,
@@ -65,6 +68,11 @@ class ReductionRunner {
                            uint64_t iteration_count);
   static Accumulators compute_result(const LoopSite& site, const LoopVariables& variables,
                                      uint64_t iteration_count);
+  // As compute_result, and stores the results of the other lanes. Requires the key in key_words_.
+  Accumulators compute_lanes(const LoopSite& site, const LoopVariables& variables,
+                             uint64_t iteration_count);
+  ContentHash hash_key() const;
+  void add_result(const Result& result);
   void add_content_to_key(AddressRange range);
 
   CodeCache& cache_;
