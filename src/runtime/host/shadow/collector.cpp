@@ -22,6 +22,12 @@ void prefetch_marks(uint64_t page) {
   });
 }
 
+uint8_t unite_bytes(__m256i bytes) {
+  uint64_t word = bytes[0] | bytes[1] | bytes[2] | bytes[3];
+  for (const int shift : {32, 16, 8}) word |= word >> shift;
+  return static_cast<uint8_t>(word);
+}
+
 }  // namespace
 
 [[gnu::always_inline]] inline uint64_t AccessCollector::MarkFilter::select_bytes(
@@ -67,18 +73,19 @@ void AccessCollector::take_page_marks(uint64_t page, PageMarks& marks) {
   marks.flags = Line::load(flags);
   marks.flagged_lines = get_marked_bytes<kHasShadowMarks>(marks.flags);
   __m256i all_marks = marks.flags.low | marks.flags.high;
+  __m256i common_marks = ~zero.low;
   Line* next_line = marks.lines.data();
   for_each_bit(marks.flagged_lines, [&](uint64_t line) {
     const uint64_t address = page * kPageSize + line * kLineSize;
     const Line line_marks = *next_line++ = load_marks(address);
     all_marks |= line_marks.low | line_marks.high;
+    common_marks &= line_marks.low & line_marks.high;
     zero.store(get_shadow(address));
   });
   zero.store(flags);
   get_page_flag(page) = kUntouchedPage;
-  uint64_t word = all_marks[0] | all_marks[1] | all_marks[2] | all_marks[3];
-  for (const int shift : {32, 16, 8}) word |= word >> shift;
-  marks.all_marks = static_cast<uint8_t>(word);
+  marks.all_marks = unite_bytes(all_marks);
+  marks.common_marks = ~unite_bytes(~common_marks);
 }
 
 bool AccessCollector::has_checked_freed_byte(const PageMarks& marks) {
@@ -97,6 +104,9 @@ bool AccessCollector::has_checked_freed_byte(const PageMarks& marks) {
                                                                    MarkFilter filter) {
   if ((marks.all_marks & filter.marks) == 0) return {};
   const uint64_t full_lines = filter.select_bytes(marks.flags) & ~marks.flagged_lines;
+  if ((marks.common_marks & filter.marks) != 0 && (marks.all_marks & filter.excluded_marks) == 0) {
+    return {full_lines | marks.flagged_lines};
+  }
   // The loop has no branch, since empty masks are not predictable.
   uint64_t marked_lines = 0;
   uint64_t common_bits = kAllBits;

@@ -36,7 +36,8 @@ class AccessCollector {
     Line flags;
     std::array<Line, kLinesPerPage> lines;  // Those of the flagged lines, lowest first.
     uint64_t flagged_lines;
-    uint8_t all_marks;  // Of any byte.
+    uint8_t all_marks;     // Of any byte.
+    uint8_t common_marks;  // Of every byte of the flagged lines.
   };
 
   // The bytes that have any of `marks`, and none of `excluded_marks`.

@@ -11,6 +11,8 @@
 namespace heddle::runtime {
 namespace {
 
+constexpr int kMaxCheapPageCount = 2;
+
 using WriterBuffer = std::array<const RegionImage*, 8>;
 
 // The seed distinguishes the result from the key of a whole log.
@@ -48,7 +50,12 @@ void VersionedMemory::note_matching_image(const RegionImage& image) {
 
 bool VersionedMemory::compare_image(const RegionImage& image) {
   const Region& region = regions_[image.get_region()];
-  const uint64_t versioned_pages = image.get_pages() & ~find_directly_written_pages(image);
+  // The tables cost more than a few pages that are up to date, as those that the cache has just
+  // read.
+  const bool is_cheap =
+      std::popcount(image.get_pages()) <= kMaxCheapPageCount && has_current_page(image);
+  const uint64_t versioned_pages =
+      is_cheap ? 0 : image.get_pages() & ~find_directly_written_pages(image);
   const auto compare_pages = [&](uint64_t pages) {
     const uint64_t first_page = image.get_region() * kPagesPerRegion;
     while (pages != 0 && compare_page(image, first_page + std::countr_zero(pages)))
@@ -56,6 +63,7 @@ bool VersionedMemory::compare_image(const RegionImage& image) {
     return pages == 0;
   };
   if (!compare_pages(image.get_pages() & ~versioned_pages)) return false;
+  if (is_cheap) note_matching_image(image);
 
   RegionImage::Match& match = image.get_last_match();
   uint64_t unknown_pages = versioned_pages & ~(match.version == region.version ? match.pages : 0);
@@ -83,6 +91,14 @@ bool VersionedMemory::compare_image(const RegionImage& image) {
   match.version = region.version;
   match.pages = matching_pages_[version_key] |= versioned_pages;
   return true;
+}
+
+bool VersionedMemory::has_current_page(const RegionImage& image) const {
+  const Region& region = regions_[image.get_region()];
+  bool result = false;
+  for_each_bit(image.get_pages(),
+               [&](uint64_t page) { result |= region.pages[page].version == region.version; });
+  return result;
 }
 
 // Returns the pages on which a line of `image` has a direct write.

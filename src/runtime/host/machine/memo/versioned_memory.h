@@ -229,6 +229,7 @@ class VersionedMemory {
 
   // In image_matching.cpp.
   bool compare_image(const RegionImage& image);
+  bool has_current_page(const RegionImage& image) const;
   uint64_t find_directly_written_pages(const RegionImage& image);
   bool overlaps_image(const LoggedImage& logged, const RegionImage& image);
   ContentHash hash_overlapping_images(const RegionImage& image, uint64_t pages);
