@@ -23,6 +23,8 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Thread representation](thread-representation.md)
 - [Cache hits whose cost does not depend on the segment's size](constant-cost-hits.md)
 - [The cost of a miss](cheaper-misses.md)
+- [Reusing searches within a segment](search-loops.md)
+- [Hashes from other start values](affine-reductions.md)
 - [Cheaper steps](cheap-steps.md)
 - [Divided segments](divided-segments.md)
 - [Predicted schedules](predicted-schedules.md)

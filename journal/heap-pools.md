@@ -86,3 +86,19 @@ Those runs were too short to compare times.
 - A donated block inside a container still makes every later visit of that container new. Only a cache that renames addresses could avoid that.
 - A shared vector's address depends on the thread that last grew it. That is 10 to 14% of the miss time of `lease_table`'s replay.
 - A site becomes a bulk site only outside divisible segments. Counting there too changed none of seven programs' figures.
+
+## The two missed bugs
+
+The [review](executor-speedups-review.md) found two bugs that e407710 reports and the pools missed.
+
+| Bug | Option | Assessment |
+|---|---|---|
+| A stale pointer to the first of two temporaries | Temporaries go to the list | Not built. Their order would be an input of the thread's later segments. |
+| | Delay their reuse | Not built. Loops would touch more lines, and a block would still be reused earlier than by e407710. |
+| | **The host keeps the order of the running segment's frees** | Chosen. The order ends with the segment, so it is no input. It costs a helper call per allocation. |
+| An ABA bug after over 16 frees | A bulk site always gets the last 16 blocks back | Not built. One such node makes each later visit of the container new. |
+| | A deviation | Not built. It would need one more preemption than e407710. |
+| | **Only the blocks of bulk sites count toward the 16** | Chosen. |
+
+Still missed: a stale pointer to a temporary that a later step reuses out of order, and an ABA bug in which both blocks come from bulk sites and over 16 such blocks were freed in a row.
+The cost of the fixes was not measured apart; `lease_table_1` has the same record hash as before.
