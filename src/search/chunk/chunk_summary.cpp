@@ -116,7 +116,10 @@ RangeSummary summarize_range(std::string_view chunk_bytes, const KeyRange& range
   ChunkReader reader(chunk_bytes);
   RangeSummary summary;
   RangeSummarizer summarizer(reader.get_header(), range, summary);
-  while (reader.read_record()) summarizer.add_record(reader.get_record());
+  const bool is_sorted = reader.get_header().scope.kind == ChunkKind::kCoverage;
+  while (reader.read_record() && !(is_sorted && reader.get_record().prefix >= range.end)) {
+    summarizer.add_record(reader.get_record());
+  }
   return summary;
 }
 

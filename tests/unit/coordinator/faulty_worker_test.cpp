@@ -103,6 +103,32 @@ TEST_P(FaultyWorkerResumeTest, ResumeRepeatsTheWorkOfTheNamedWorker) {
 
 INSTANTIATE_TEST_SUITE_P(UsesBatches, FaultyWorkerResumeTest, testing::Bool());
 
+RunReport run_with_baseline(SimulatedCluster& cluster, Submission submission,
+                            const RunReport& baseline) {
+  submission.baseline = std::make_shared<RunReport>(baseline);
+  return cluster.wait_for_run(cluster.simulation
+                                  .await_result<std::string>(std::bind_front(
+                                      &Client::submit_run, &cluster.get_client(), submission))
+                                  .get_value());
+}
+
+TEST(FaultyWorkerTest, BaselineWithAFaultyWorkerIsNotReused) {
+  SimulatedCluster cluster;
+  const Submission submission = cluster.make_submission({kLargeProgram});
+  RunReport baseline =
+      cluster.wait_for_run(cluster.simulation
+                               .await_result<std::string>(std::bind_front(
+                                   &Client::submit_run, &cluster.get_client(), submission))
+                               .get_value());
+  ASSERT_GT(sum_statistic(baseline, &ResultStatistics::checked_count), 0);
+  const RunReport reusing = run_with_baseline(cluster, submission, baseline);
+  EXPECT_EQ(reusing.run.programs[0].reused_from, baseline.run.run_id);
+  EXPECT_EQ(sum_statistic(reusing, &ResultStatistics::repeated_count), 0);
+
+  baseline.run.faulty_workers = {"worker-0"};
+  EXPECT_EQ(run_with_baseline(cluster, submission, baseline).run.programs[0].reused_from, "");
+}
+
 TEST(FaultyWorkerTest, NewLeaderNamesTheWorkerDespiteLostMessages) {
   SimulatedCluster cluster({.worker_count = 5});
   cluster.get_environment("worker-1").fingerprint_salt = 1;
