@@ -14,6 +14,6 @@ target_link_libraries(stall_test PRIVATE gmock)
 heddle_add_unit_test(artifact_cache
   SOURCES artifact_cache_test.cpp LIBRARIES heddle_simulated_cluster)
 heddle_add_unit_test(pool SOURCES pool_test.cpp LIBRARIES heddle_simulated_cluster)
-heddle_add_unit_test(packet_loss SOURCES packet_loss_test.cpp LIBRARIES heddle_simulated_cluster)
+heddle_add_unit_test(overload SOURCES overload_test.cpp LIBRARIES heddle_simulated_cluster)
 heddle_add_unit_test(faulty_worker SOURCES faulty_worker_test.cpp LIBRARIES heddle_simulated_cluster)
 heddle_add_unit_test(team SOURCES team_test.cpp LIBRARIES heddle_simulated_cluster)
