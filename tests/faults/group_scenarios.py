@@ -4,7 +4,9 @@ Their runs are small, so they reach another group only while their own take no w
 """
 
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
+from faults.breakpoints import pause_at_functions
 from faults.fault_kinds import cut_power, kill_nodes, partition_nodes, wipe_disk
 from faults.harness import SLOW_EXECUTION
 from faults.scenario_steps import finish_run, write_small_suite
@@ -61,6 +63,28 @@ def add_group_to_full_cluster(harness):
     release_first_group(cluster)
 
 
+def seal_run_while_group_is_added(harness):
+    """The leader is about to add a group to a run. It returns after its successor's seal."""
+    cluster, client = harness.cluster, harness.client
+    cluster.kill_processes("coordinator-1")
+    suite_path = harness.write_suite("endless", [(12, 5)], bound=5)
+    run_id = wait_until(lambda: client.submit_run(suite_path, *SLOW_EXECUTION))
+    client.poll_status(run_id, lambda status: status["counts"][1] > 0)
+    with pause_at_functions(cluster, "coordinator-0", "Catalog::update_run") as wait_for_pause:
+        fill_first_group(cluster)
+        names = cluster.start_group(1)
+        wait_for_pause()
+        release_first_group(cluster)
+        with kill_nodes(cluster, names):
+            cluster.start_processes("coordinator-1")
+            stop_run(client, run_id)
+        digest = client.poll_status(run_id, bool)["digest"]
+    cluster.wait_until_healthy()
+    assert "adding storage groups" in cluster.read_log("coordinator-0")
+    assert client.poll_status(run_id, bool)["digest"] == digest
+    assert count_objects(cluster, names) == 0
+
+
 def cut_off_whole_group(harness):
     """Its run goes on but has no status, and other runs do not need it."""
     cluster, client = harness.cluster, harness.client
@@ -71,8 +95,9 @@ def cut_off_whole_group(harness):
     with partition_nodes(cluster, names):
         earlier_count = count_objects(cluster, FIRST_GROUP_NAMES)
         wait_until(lambda: count_objects(cluster, FIRST_GROUP_NAMES) > earlier_count)
-        result = cluster.client.run_command("status", run_id, exit_codes=(4,))
-        assert "storage nodes of group 1" in result.stderr, result.stderr
+        # The first listing after the cut may outlast the client's attempt, which then has no cause.
+        read_status = partial(cluster.client.run_command, "status", run_id, exit_codes=(4,))
+        wait_until(lambda: "storage nodes of group 1" in read_status().stderr)
         finish_run(harness, write_small_suite(harness))
     stop_run(client, run_id)
 
@@ -109,5 +134,10 @@ def drain_group_during_faults(harness):
 
 GROUP_SCENARIOS = {
     scenario.__name__: scenario
-    for scenario in (add_group_to_full_cluster, cut_off_whole_group, drain_group_during_faults)
+    for scenario in (
+        add_group_to_full_cluster,
+        seal_run_while_group_is_added,
+        cut_off_whole_group,
+        drain_group_during_faults,
+    )
 }
