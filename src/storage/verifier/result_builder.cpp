@@ -92,6 +92,7 @@ void ResultBuilder::finish_live_result(const ProgramResult& summarized, int64_t 
   if (std::exchange(result.is_complete, false)) {
     const uint32_t bound = coverage_.get_limits().bound;
     result.completed_bound = bound > 0 ? std::optional(bound - 1) : std::nullopt;
+    result.unexplored_prefix_count = 1;  // The provisional minimum of an unfinished program.
   }
   on_result(std::move(result));
 }

@@ -502,6 +502,18 @@ TEST(VerifierTest, RealRecordSupersedesBlockedOne) {
   EXPECT_TRUE(run.verifier.get_coverage(0, {.preemption_count = 0}).blocked.empty());
 }
 
+TEST(VerifierTest, CoveredProgramIsUnfinishedInEveryFieldUntilItsAuditEnds) {
+  VerifiedRun run({.bound = 0});
+  run.put_range({{.blocked_cause = "out of memory"}}, 0);
+  run.put_range(get_small_tree(), 0);
+  const ProgramResult live = run.start_slow_audit();
+  EXPECT_FALSE(live.is_complete);
+  EXPECT_EQ(live.completed_bound, std::nullopt);
+  EXPECT_EQ(live.unexplored_prefix_count, 1U);
+  run.cluster.simulation.run_for(60'000);
+  EXPECT_TRUE(run.build_live_result().is_complete);
+}
+
 TEST(VerifierTest, LateConflictChangesNextSealButNotSealedListing) {
   VerifiedRun run({.bound = 0});
   run.put_range(get_small_tree(), 0);
