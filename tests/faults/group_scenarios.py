@@ -82,7 +82,6 @@ def seal_run_while_group_is_added(harness):
     cluster.wait_until_healthy()
     assert "adding storage groups" in cluster.read_log("coordinator-0")
     assert client.poll_status(run_id, bool)["digest"] == digest
-    assert count_objects(cluster, names) == 0
 
 
 def cut_off_whole_group(harness):

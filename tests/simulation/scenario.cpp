@@ -59,6 +59,7 @@ class Scenario {
         has_many_programs_(has_many_programs(options.seed)),
         has_pool_(has_pool(options.seed)),
         changes_groups_(changes_groups(options.seed)),
+        outgrows_first_group_(changes_groups_ && options.seed % 5 == 0),
         ledger_(options.storage_count),
         cluster_(add_test_doubles(options)) {
     set_log_handler(std::bind_front(&Scenario::handle_log_event, this));
@@ -75,11 +76,13 @@ class Scenario {
     if (has_pool_) faults.enable_worker_turnover();
     workload.send_requests(simulation.draw_integer(20'000, 60'000));
     faults.stop_faults();
+    if (outgrows_first_group_) outgrow_first_group();
     const std::map<std::string, std::string> spooled_chunks = list_spooled_chunks();
     simulation.run_for(kRecoveryTimeoutMs);
     check_spooled_chunks_are_stored(spooled_chunks, workload.list_retained_run_ids());
     if (changes_groups_) stop_drained_groups();
     workload.finish_runs();
+    if (outgrows_first_group_) set_first_group_capacity(UINT32_MAX);
     check_replicas_are_repaired(workload.list_retained_run_ids());
     return fmt::format("{} faults, {} chunks, {} answers, {} s, digest {:016x}",
                        faults.get_fault_count(), ledger_.get_acknowledgement_count(),
@@ -148,6 +151,17 @@ class Scenario {
                   expected_ids.size());
   }
 
+  void set_first_group_capacity(uint64_t capacity_bytes) {
+    for (const std::string& name : cluster_.storage_names)
+      cluster_.get_disk(name).set_capacity(capacity_bytes, UINT32_MAX);
+  }
+
+  // This is no fault that ends: a cluster with a further group must work while its first is full.
+  void outgrow_first_group() {
+    set_first_group_capacity(0);
+    cluster_.add_storage_group();
+  }
+
   // Nothing may need them afterwards.
   void stop_drained_groups() {
     const StorageMap map = cluster_.get_cluster_status().storage_map;
@@ -170,6 +184,7 @@ class Scenario {
   const bool has_many_programs_;
   const bool has_pool_;
   const bool changes_groups_;
+  const bool outgrows_first_group_;
   std::set<uint32_t> drained_numbers_;
   uint64_t log_digest_ = 0;
   LedgerHistory ledger_;

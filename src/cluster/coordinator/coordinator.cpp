@@ -107,7 +107,7 @@ class Coordinator::Service {
 
   void handle_heartbeat(v1::HeartbeatRequest request, Callback<v1::HeartbeatResponse> respond) {
     heartbeat_counter_.add_value();
-    respond = storage_manager_.add_placement(request, std::move(respond));
+    respond = storage_manager_.handle_heartbeat(request, std::move(respond));
     const bool needs_round =
         !request.is_renewal() &&
         (scheduler_.has_spare_slot() || std::ranges::any_of(request.slots(), is_spare_slot));

@@ -12,6 +12,7 @@ namespace heddle {
 namespace {
 
 constexpr int64_t kGroupManagementIntervalMs = 500;
+constexpr int64_t kUnwritableRunMemoryMs = 5'000;
 constexpr int64_t kSpaceMeasurementIntervalMs = 5'000;
 
 Error make_group_error(uint32_t number, const std::string& cause) {
@@ -96,19 +97,37 @@ StorageManager::StorageManager(Transport& transport, StorageManagerContext conte
   scope_.post_task(kGroupManagementIntervalMs, [this] { manage_groups_periodically(); });
 }
 
+// A worker whose spool cannot drain gets no work, so a late chunk needs a group too.
+std::vector<const RunInfo*> StorageManager::list_written_runs() const {
+  std::set<std::string> run_ids;
+  for (const auto& [run_id, run] : context_.runs) {
+    if (run->is_exploring()) run_ids.insert(run_id);
+  }
+  for (const auto& [run_id, time_ms] : unwritable_times_ms_) run_ids.insert(run_id);
+  std::vector<const RunInfo*> runs;
+  for (const std::string& run_id : run_ids) {
+    if (const RunInfo* run = context_.catalog.find_run(run_id)) runs.push_back(run);
+  }
+  return runs;
+}
+
 void StorageManager::update_placement() {
   StoragePlacement placement{context_.ledger.get_storage_map()};
   if (placement.map.groups.empty()) return;
-  for (const auto& [run_id, run] : context_.runs) {
-    const GroupNumbers& numbers = run->get_info().storage_groups;
-    if (!numbers.empty()) placement.groups_by_run[run_id] = numbers;
+  for (const RunInfo* run : list_written_runs()) {
+    if (!run->storage_groups.empty()) placement.groups_by_run[run->run_id] = run->storage_groups;
   }
   placement_ = encode_storage_placement(placement);
   placement_digest_ = parse_object_key(compute_content_hash(placement_)).first | 1;
 }
 
-Callback<v1::HeartbeatResponse> StorageManager::add_placement(
-    const v1::HeartbeatRequest& request, Callback<v1::HeartbeatResponse> respond) const {
+Callback<v1::HeartbeatResponse> StorageManager::handle_heartbeat(
+    const v1::HeartbeatRequest& request, Callback<v1::HeartbeatResponse> respond) {
+  for (const std::string& run_id : request.unwritable_run_ids()) {
+    if (context_.catalog.find_run(run_id) == nullptr) continue;
+    if (unwritable_times_ms_.insert_or_assign(run_id, scope_.get_time_ms()).second)
+      update_placement();
+  }
   return [this, digest = request.storage_placement_digest(),
           respond = std::move(respond)](Result<v1::HeartbeatResponse> response) {
     if (response.is_ok() && placement_digest_ != 0 && placement_digest_ != digest) {
@@ -149,6 +168,9 @@ void StorageManager::drain_group(const Caller& caller, const v1::DrainStorageGro
 
 void StorageManager::manage_groups_periodically() {
   scope_.post_task(kGroupManagementIntervalMs, [this] { manage_groups_periodically(); });
+  std::erase_if(unwritable_times_ms_, [this](const auto& entry) {
+    return scope_.get_time_ms() - entry.second > kUnwritableRunMemoryMs;
+  });
   measure_space();
   if (!context_.membership.is_leader()) return;
   extend_runs();
@@ -172,50 +194,48 @@ void StorageManager::measure_space() {
 void StorageManager::extend_runs() {
   const StorageMap& map = context_.ledger.get_storage_map();
   const auto lacks_group = [&, active_numbers =
-                                   map.list_groups(GroupState::kActive)](const auto& entry) {
-    return entry.second->is_exploring() &&
-           !std::ranges::includes(map.resolve_groups(entry.second->get_info().storage_groups),
-                                  active_numbers);
+                                   map.list_groups(GroupState::kActive)](const RunInfo* run) {
+    return !std::ranges::includes(map.resolve_groups(run->storage_groups), active_numbers);
   };
-  if (is_extending_runs_ || std::ranges::none_of(context_.runs, lacks_group)) return;
+  if (is_extending_runs_ || std::ranges::none_of(list_written_runs(), lacks_group)) return;
   is_extending_runs_ = true;
   const auto on_status = [this](Result<std::vector<StorageStatus>> nodes) {
     // A run is not sealed while one of its groups lacks a caught-up majority.
     const GroupNumbers writable_numbers = select_groups(
         nodes.get_value(), GroupState::kActive,
         [](const StorageStatus& node) { return node.takes_writes() && node.is_caught_up; });
-    const Callback<> on_run = join_callbacks(
-        context_.runs.size() + 1, [this](const Result<>&) { is_extending_runs_ = false; });
-    for (const auto& [run_id, run] : context_.runs) add_groups(*run, writable_numbers, on_run);
+    const std::vector<const RunInfo*> runs = list_written_runs();
+    const Callback<> on_run =
+        join_callbacks(runs.size() + 1, [this](const Result<>&) { is_extending_runs_ = false; });
+    for (const RunInfo* run : runs) add_groups(*run, writable_numbers, on_run);
     on_run(std::monostate());
   };
   context_.ledger.get_storage_status(scope_.bind_callback(on_status), {.omits_runs = true});
 }
 
 // A large run gets every group. A small one gets one more only if none of its own takes writes.
-void StorageManager::add_groups(const ActiveRun& run, const GroupNumbers& writable_numbers,
+void StorageManager::add_groups(const RunInfo& run, const GroupNumbers& writable_numbers,
                                 const Callback<>& on_done) {
   GroupNumbers new_numbers;
-  std::ranges::set_difference(
-      writable_numbers,
-      context_.ledger.get_storage_map().resolve_groups(run.get_info().storage_groups),
-      std::back_inserter(new_numbers));
-  const bool is_large = run.get_stored_count() >= context_.options.min_spread_record_count;
-  if (!run.is_exploring() || new_numbers.empty() ||
-      (!is_large && new_numbers != writable_numbers)) {
+  std::ranges::set_difference(writable_numbers,
+                              context_.ledger.get_storage_map().resolve_groups(run.storage_groups),
+                              std::back_inserter(new_numbers));
+  const auto active_run = context_.runs.find(run.run_id);
+  const bool is_large =
+      active_run != context_.runs.end() && active_run->second->is_exploring() &&
+      active_run->second->get_stored_count() >= context_.options.min_spread_record_count;
+  if (new_numbers.empty() || (!is_large && new_numbers != writable_numbers)) {
     return on_done(std::monostate());
   }
   if (!is_large)
     new_numbers = {new_numbers[scope_.get_loop().generate_random_number() % new_numbers.size()]};
-  log_info(
-      "adding storage groups to a run",
-      {{"run", run.get_info().run_id}, {"groups", fmt::format("{}", fmt::join(new_numbers, ","))}});
+  log_info("adding storage groups to a run",
+           {{"run", run.run_id}, {"groups", fmt::format("{}", fmt::join(new_numbers, ","))}});
   const auto add_numbers = [new_numbers](RunInfo& current) {
-    if (current.phase != RunPhase::kExploring) return false;
     current.storage_groups = merge_group_numbers(current.storage_groups, new_numbers);
     return true;
   };
-  context_.catalog.update_run(run.get_info().run_id, add_numbers, on_done);
+  context_.catalog.update_run(run.run_id, add_numbers, on_done);
 }
 
 // A former leader may finish its step beside the new one, which is harmless.

@@ -26,9 +26,10 @@ class StorageManager {
 
   // Call it after a catalog change.
   void update_placement();
-  // Returns a callback that adds the placement to a response if the worker of `request` lacks it.
-  Callback<v1::HeartbeatResponse> add_placement(const v1::HeartbeatRequest& request,
-                                                Callback<v1::HeartbeatResponse> respond) const;
+  // Records the unwritable runs of `request`. Returns a callback that adds the placement to a
+  // response if the worker lacks it.
+  Callback<v1::HeartbeatResponse> handle_heartbeat(const v1::HeartbeatRequest& request,
+                                                   Callback<v1::HeartbeatResponse> respond);
 
  private:
   void get_map(const v1::ClusterQuery& request, const Callback<v1::GetStorageMapResponse>& respond);
@@ -39,8 +40,10 @@ class StorageManager {
 
   void manage_groups_periodically();
   void measure_space();
+  // The runs that explore, and those for whose late chunks a worker finds no group.
+  std::vector<const RunInfo*> list_written_runs() const;
   void extend_runs();
-  void add_groups(const ActiveRun& run, const GroupNumbers& writable_numbers,
+  void add_groups(const RunInfo& run, const GroupNumbers& writable_numbers,
                   const Callback<>& on_done);
   void advance_drain();
   void finish_drain_step(GroupState state, const Result<>& result);
@@ -50,6 +53,7 @@ class StorageManager {
   uint64_t placement_digest_ = 0;  // 0 while the cluster has one group.
   std::optional<uint64_t> available_bytes_;
   int64_t next_measurement_time_ms_ = 0;
+  std::map<std::string, int64_t> unwritable_times_ms_;  // By run, when a worker last named it.
   bool is_extending_runs_ = false;
   std::optional<GroupDrain> drain_;
   bool is_drain_running_ = false;

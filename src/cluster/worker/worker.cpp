@@ -183,6 +183,8 @@ class Worker::Service final : public SlotObserver {
       if (link.is_failing()) request.add_failing_coordinator_names(link.get_coordinator_name());
     }
     request.set_storage_placement_digest(storage_placement_digest_);
+    for (const std::string& run_id : ledger_.list_unwritable_runs())
+      request.add_unwritable_run_ids(run_id);
     request.set_spool_bytes(spool_.get_size_bytes());
     request.set_executed_count(executed_count_);
     request.set_uptime_ms(get_time_ms() - start_time_ms_);

@@ -93,6 +93,16 @@ void LedgerClient::update_placement(const StoragePlacement& placement) {
   }
 }
 
+std::vector<std::string> LedgerClient::list_unwritable_runs() const {
+  // A write that hangs is refused only at its timeout.
+  std::erase_if(groups_->refusal_times_ms, [this](const auto& entry) {
+    return groups_->scope.get_time_ms() - entry.second > groups_->options.timeout_ms;
+  });
+  std::vector<std::string> run_ids;
+  for (const auto& [run_id, time_ms] : groups_->refusal_times_ms) run_ids.push_back(run_id);
+  return run_ids;
+}
+
 std::optional<int64_t> LedgerClient::get_overload_time_ms() const {
   std::optional<int64_t> time_ms;
   for (const uint32_t number : groups_->list_groups(GroupState::kActive)) {

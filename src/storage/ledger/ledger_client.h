@@ -59,6 +59,9 @@ class LedgerClient {
   void update_storage_map(const StorageMap& map);
   void update_placement(const StoragePlacement& placement);
   const StorageMap& get_storage_map() const;
+  // Returns the runs for whose chunks put_chunk has lately found no group, in a cluster with
+  // several.
+  std::vector<std::string> list_unwritable_runs() const;
 
   // Succeeds once a majority of one of the run's groups has synced the chunk in one epoch. Without
   // a placement for the run, that is the first group. Only kUnavailable is worth a retry: kNotFound

@@ -68,10 +68,11 @@ class GroupWrite : public std::enable_shared_from_this<GroupWrite> {
   }
 
   bool has_alternative() const {
-    if (choice_.may_need_map) groups_.request_map();
-    return !std::ranges::all_of(list_candidates(), [](const ReplicaSet* replicas) {
-      return has_recent_write_failure(*replicas);
-    });
+    const bool has_candidate = !std::ranges::all_of(
+        list_candidates(),
+        [](const ReplicaSet* replicas) { return has_recent_write_failure(*replicas); });
+    if (!has_candidate && choice_.request_groups) choice_.request_groups();
+    return has_candidate;
   }
 
   void finish_attempt(ReplicaSet& replicas, const Result<>& result) {
@@ -135,17 +136,23 @@ void ReplicaGroups::request_map() {
   refresh_map([](const Result<>&) {});
 }
 
+// A client that submits a run has had no reason to read the map.
 GroupChoice choose_any_group(ReplicaGroups& groups, bool has_chunks) {
-  return {[&groups] { return groups.list_groups(GroupState::kActive); }, has_chunks, !has_chunks};
+  return {[&groups] { return groups.list_groups(GroupState::kActive); }, has_chunks,
+          [&groups] { groups.request_map(); }};
 }
 
-GroupChoice choose_run_group(ReplicaGroups& groups, std::string run_id) {
-  return {[&groups, run_id = std::move(run_id)] {
-            const auto run = groups.groups_by_run.find(run_id);
-            return list_active_groups(
-                groups, run == groups.groups_by_run.end() ? GroupNumbers() : run->second);
-          },
-          /*prefers_least_busy=*/true};
+GroupChoice choose_run_group(ReplicaGroups& groups, const std::string& run_id) {
+  const auto list_groups = [&groups, run_id] {
+    const auto run = groups.groups_by_run.find(run_id);
+    return list_active_groups(groups,
+                              run == groups.groups_by_run.end() ? GroupNumbers() : run->second);
+  };
+  const auto record_refusal = [&groups, run_id] {
+    if (!groups.get_map().groups.empty())
+      groups.refusal_times_ms[run_id] = groups.scope.get_time_ms();
+  };
+  return {list_groups, /*prefers_least_busy=*/true, record_refusal};
 }
 
 GroupChoice choose_write_back_group(ReplicaGroups& groups, uint32_t number,

@@ -31,6 +31,8 @@ class ReplicaGroups {
   const LedgerClientOptions options;
   std::set<std::string> reserve_run_ids;              // See LedgerClient::set_reserve_access.
   std::map<std::string, GroupNumbers> groups_by_run;  // As in StoragePlacement.
+  // By run, when a write last found no group. It is empty while the cluster has one group.
+  std::map<std::string, int64_t> refusal_times_ms;
   OperationQueue block_uploads;
   OperationQueue block_downloads;
   TaskScope scope;
@@ -45,14 +47,14 @@ class ReplicaGroups {
 struct GroupChoice {
   std::function<GroupNumbers()> list_groups;  // The preferred one first. Each must be known.
   bool prefers_least_busy = false;
-  bool may_need_map = false;  // A client that submits a run has had no reason to read the map.
+  EventLoop::Task request_groups;  // Optional. It runs when a group refuses and no other is left.
 };
 
 // Any active group: the least busy one for chunks. Blocks go to the lowest, so that runs share
 // them.
 GroupChoice choose_any_group(ReplicaGroups& groups, bool has_chunks);
 // The least busy active group of the run, as `groups_by_run` has them.
-GroupChoice choose_run_group(ReplicaGroups& groups, std::string run_id);
+GroupChoice choose_run_group(ReplicaGroups& groups, const std::string& run_id);
 // The group `number`, in which a reader has found a chunk, or else an active one of `run_numbers`.
 GroupChoice choose_write_back_group(ReplicaGroups& groups, uint32_t number,
                                     GroupNumbers run_numbers);

@@ -136,6 +136,19 @@ TEST(StorageGroupTest, FullClusterTakesRunsOnceItHasAnotherGroup) {
   EXPECT_EQ(list_schedules(cluster, run_id), list_expected_schedules(kShortProgram));
 }
 
+TEST(StorageGroupTest, LateChunkOfASealedRunGetsAGroupWhenItsOwnIsFull) {
+  SimulatedCluster cluster(make_group_options(2, 1'000'000));
+  const std::string run_id = cluster.wait_for_run(cluster.submit_run({kShortProgram})).run.run_id;
+  for (const std::string& name : cluster.storage_names)
+    cluster.get_disk(name).set_capacity(0, 1 << 20);
+  MemoryFileStore& spool = cluster.get_environment("worker-0").spool;
+  spool.files["conflicting.chunk"] = make_numbered_chunk(0, run_id);
+  cluster.start_node("worker-0");
+  cluster.simulation.run_for(15'000);
+  EXPECT_TRUE(spool.files.empty());
+  EXPECT_EQ(cluster.wait_for_run(run_id).run.seal.divergence_count, 1U);
+}
+
 TEST(StorageGroupTest, RunThatWillNotFitSaysSoUntilAGroupIsAdded) {
   SimulatedCluster cluster(make_group_options(1));
   for (const std::string& name : cluster.storage_names)
