@@ -76,7 +76,7 @@ Store* offer_successors(const Operation& operation, Store& newest, ChoiceKind ki
 
 // Whether reading `store` has the same consequences as reading its predecessor.
 bool is_equivalent_to_predecessor(const Store& store) {
-  return store.is_read_modify_write() && store.value.halves == store.older->value.halves &&
+  return store.is_read_modify_write() && store.value.get_word() == store.older->value.get_word() &&
          store.clock.values == store.older->clock.values;
 }
 

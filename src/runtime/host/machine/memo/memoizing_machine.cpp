@@ -167,12 +167,13 @@ const SegmentResult& MemoizingMachine::apply_entry(const SegmentEntry& entry,
     return request_replay("a suspect access in a segment that does not finish", entry.key.context);
   }
   if (is_watched) result = &add_watched_accesses(entry);
-  if (!position || needs_rerun) entry.outputs.write_to_memory(memory_);
   if (is_finished) {
     follower_->add_applied_segment(entry, position.has_value());
   } else {
     follower_->end_tape();
   }
+  if (!position || needs_rerun) entry.outputs.write_to_memory(memory_);
+  if (is_finished && !position) follower_->find_reference();
   return *result;
 }
 

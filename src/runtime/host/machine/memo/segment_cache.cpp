@@ -12,7 +12,10 @@ SegmentEntry* SegmentCache::find_entry(const SegmentKey& key, VersionedMemory& m
   SegmentEntry* entry = is_predicted ? last_entry_->links.successor : nullptr;
   if (entry == nullptr || !entry->is_applicable(key, memory)) {
     const SegmentEntry* rejected = std::exchange(entry, find_leaf(key, memory));
-    if (entry == nullptr || entry == rejected || !entry->is_applicable(key, memory)) return nullptr;
+    if (entry == nullptr || entry == rejected) return nullptr;
+    prefetch_bytes(entry, sizeof *entry);
+    entry->prefetch_lists();
+    if (!entry->is_applicable(key, memory)) return nullptr;
   }
   ++entry->usage.hit_count;
   note_use(*entry);

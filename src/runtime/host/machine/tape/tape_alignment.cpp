@@ -21,7 +21,6 @@ constexpr uint64_t kPairGainDivisor = 32;
 
 void TapeFollower::find_reference() {
   const auto keys = std::span(keys_).last(kKeyKindCount);
-  for (const TapeStore::Key& key : keys) store_.prefetch_slot(key.hash);
   if (try_indexed_reference(keys[kAllSegments].hash, kPermutationGainDivisor) ||
       try_indexed_reference(keys[kRecentSegments].hash, kRecentGainDivisor) ||
       try_indexed_reference(keys[kLastSegments].hash, kLastGainDivisor)) {
@@ -87,6 +86,9 @@ bool TapeFollower::try_reference(TapeStore::Position position, uint64_t max_cost
   bool is_usable = comparison_.find_gaps(own_events, other_events,
                                          (max_cost - cost) / (kGapEventCost + kGapSegmentCost / 4));
   cost += kGapEventCost * comparison_.get_gap_event_count();
+  for (const TapeComparison::Gap& gap : comparison_.get_gaps()) {
+    prefetch_output_headers(gap.other_events);
+  }
   uint64_t line_count = 0;
   for (const auto& [own_gap, other_gap] : comparison_.get_gaps()) {
     for (const TapeSpan gap : {own_gap, other_gap}) {

@@ -74,4 +74,12 @@ class TapeEvent {
 
 using TapeSpan = std::span<const TapeEvent>;
 
+// Fetches the addresses of the segments' written lines, all at the same time.
+inline void prefetch_output_headers(TapeSpan events) {
+  for (const TapeEvent& event : events) {
+    if (event.get_kind() != TapeEvent::kSegment) continue;
+    prefetch_bytes(&event.get_entry()->outputs, sizeof(MemoryImage) + kLineSize - 1);
+  }
+}
+
 }  // namespace heddle::runtime

@@ -97,7 +97,9 @@ void TapeFollower::add_applied_segment(const SegmentEntry& entry, bool is_new) {
   append_segment(entry);
   const uint64_t cost = kMinHitCost + kHitCostPerLine * TapeDifferences::count_lines(entry);
   (is_new ? costs_.miss_cost : costs_.hit_cost) += cost;
-  if (!is_new) find_reference();
+  if (is_new) return;
+  for (const TapeStore::Key& key : std::span(keys_).last(kKeyKindCount))
+    store_.prefetch_slot(key.hash);
 }
 
 // The last event of the tape is that of `entry`.

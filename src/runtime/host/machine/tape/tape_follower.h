@@ -38,8 +38,10 @@ class TapeFollower {
   SegmentEntry* find_segment(const SegmentKey& key);
   // Returns whether its accesses are known to touch no freed byte.
   bool add_followed_segment(const SegmentEntry& entry);
-  // For any other segment, once its writes are in VersionedMemory.
+  // For any other segment. Unless it is new, call find_reference once its writes are in
+  // VersionedMemory.
   void add_applied_segment(const SegmentEntry& entry, bool is_new);
+  void find_reference();
   // For a segment that leaves guest memory in an undefined state.
   void end_tape();
 
@@ -113,7 +115,6 @@ class TapeFollower {
   void prefetch_segments();
 
   // In tape_alignment.cpp.
-  void find_reference();
   std::optional<TapeStore::Position> search_last_reference() const;
   // `position` has the last segment of the current tape.
   bool try_reference(TapeStore::Position position, uint64_t max_cost);

@@ -5,7 +5,8 @@ namespace {
 
 // Calls visit(event) for each mutation, while the writes of the next segments are being fetched.
 void for_each_mutation(TapeSpan events, auto visit) {
-  constexpr int kPrefetchDistance = 2;
+  constexpr int kPrefetchDistance = 3;
+  prefetch_output_headers(events);
   auto ahead = events.begin();
   const auto prefetch_next_segment = [&] {
     while (ahead != events.end() && ahead->get_kind() != TapeEvent::kSegment) ++ahead;
