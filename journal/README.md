@@ -42,6 +42,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Chains of subtrees](subtree-chains.md)
 - [The optimizing translator](optimizing-translator.md)
 - [Tapes: following a similar schedule](tapes.md)
+- [Prediction above tapes, and the floor of old work](prediction-above-tapes.md)
 - [Dead registers, reductions, and values that are only compared](input-relevance.md)
 - [Heap pools: addresses that depend less on the interleaving](heap-pools.md)
 - [A short path for the usual step](short-path.md)

@@ -14,7 +14,7 @@ writes, log them for undo, and pass the accesses to the race filter. Tests with 
 | Stop at a known state | Analysed, not prototyped again; see [merging](merging.md). Equal guest memory is not enough, since the record's remaining switch points depend on the same scheduler state, and its findings on the detector's. |
 | Run the real scheduler on stored answers, and confirm at the end | Chosen. No heuristic is duplicated, and guest memory and the race filter are not touched. The scheduler still takes every step. |
 
-The executors page of e407710 has the design and its argument. [Tapes](tapes.md) have replaced it.
+[The executors page](../docs/contributors/executors.md#predicted-schedules) has the design and its argument. [Tapes](tapes.md) replaced it, and now [run below it](prediction-above-tapes.md).
 
 ## Measurements
 

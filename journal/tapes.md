@@ -134,6 +134,8 @@ A larger budget for alignments does not help (`experiments/tapes/gain_by_hit_cos
 - Restore `machine/prediction` of commit 8e99432 above the tapes, with its policy. Its argument must be checked again for the later changes.
 - Follow a tape per thread, in any order, and check the swapped segments for conflicts as its `ConflictFinder` did.
 
+The first was [chosen](prediction-above-tapes.md), and `request_timers` had another cause.
+
 ## Running ahead
 
 Tapes do not subsume it, since it saves misses. But it starts at the first eviction, which every worker of a night reaches, and then may
