@@ -2,6 +2,7 @@
 
 import pytest
 
+from semantics.batches import list_batch_indexes, make_compile_options
 from support.compiler import compile_program
 from support.executors import compare_executors
 
@@ -32,3 +33,15 @@ def test_reused_searches_change_no_record(client, tmp_path, monkeypatch, compile
     for name, outcome in OUTCOMES_BY_SCENARIO.items():
         records = comparison.check_program(name)
         assert outcome in {finding["kind"] for record in records for finding in record["findings"]}
+
+
+@pytest.mark.usefixtures("unconditional_memoization")
+@pytest.mark.parametrize("batch_index", list_batch_indexes(2))
+def test_searches_of_standard_containers_change_no_record(client, tmp_path, batch_index):
+    options = make_compile_options(batch_index, "-std=c++20")
+    binary = compile_program("fixtures/container_searches.cpp", **options)
+    names = [f"seed_{4 * batch_index + index}" for index in range(4)]
+    entries = [{"name": name, "command": [binary, name[5:]], "bound": 0} for name in names]
+    comparison = compare_executors(client, tmp_path, entries)
+    for name in names:
+        assert {record["outcome"] for record in comparison.check_program(name)} == {"pass"}
