@@ -43,10 +43,11 @@ A part of the replay makes 9,400 searches for 1,024 keys in a tree that it does 
 - **Wrong guess:** the search was taken to be 55 of 90 ns, and a hit to cost 5. But the search waits for loads, and the rest of the iteration had run in its shadow. That rest is 170 instructions,
   105 of them for the scope of the temporary key. The lookup's own miss in the first-level cache is a sixth of the loop.
 - Counters showed 1,660 stored results per part for 1,024 keys. Execution changed fragments at each transaction, and each fragment had its own results.
-- Parts four times as long gained nothing before that was fixed. Now a part with 512 stored results is twice as long. Doubling all parts would have coarsened other programs' reuse.
+- Parts four times as long gained nothing before that was fixed. Now a part with 512 stored results is longer; lengthening all parts would have coarsened other programs' reuse.
+  Four times instead of twice took `lease_table_1` to `_4` from 12.3, 6.6, 3.9 and 2.2 to 11.3, 6.3, 3.4 and 1.9 core-ms. Eight times lost 5% in `_3` and gained 15% in `_5`.
 - Of six seeded defects, two first passed unnoticed, because the test's own bookkeeping ended the epoch. After a change of the test, none was noticed: its loop needed seven words, and a result had six.
 
 ## What stands in the way
 
-An update now takes 45 to 55 ns on the loaded machine. A third of that is the first search of each key in each part, with its mispredicted first marks. A quarter is two dependent loads from the
-second-level cache, and a third is instructions. Only slices of traces would remove all three.
+An update takes 40 to 55 ns on the loaded machine. With parts twice as long, a third of that was the first search of each key in each part, with its mispredicted first marks. A quarter was two dependent loads from the
+second-level cache, and a third instructions. Only slices of traces would remove all three.

@@ -10,8 +10,9 @@ namespace heddle::runtime {
 
 inline constexpr int64_t kDivisibleAccessCount = 1 << 16;
 inline constexpr int64_t kPartAccessCount = 1 << 18;
-// Each part has to repeat its searches, so one with this many stored results is twice as long.
+// Each part has to repeat its searches, so one with this many stored results is longer.
 inline constexpr int64_t kManySearchCount = 512;
+inline constexpr int64_t kSearchingPartAccessCount = 4 * kPartAccessCount;
 inline constexpr int64_t kManyFreeCount = 256;
 
 // The accesses that the segment may still make.
@@ -42,7 +43,7 @@ inline bool extend_searching_part() {
   SegmentPartState& parts = get_control_block().parts;
   if (parts.stored_search_count < kManySearchCount) return false;
   parts.stored_search_count = INT64_MIN;
-  defer_access_budget(kPartAccessCount);
+  defer_access_budget(kSearchingPartAccessCount - kPartAccessCount);
   return true;
 }
 
