@@ -11,6 +11,9 @@ That needs no storage, but a known wrong record would then not have stopped a "c
 A check now runs on a slot's warm executor if some worker has one. In 293 core-seconds of `raft_log` on three workers, four checks took 2.0 s (0.7%) and repeated **646** schedules. These are single runs on a loaded machine.
 A program with one worker, and one in a batch, still gets a new executor.
 
+**Checks of a fixed length starved short runs.** A run of 186 core-seconds has a budget of 1.7 s, and waited for one check of 2 s. A worker that was wrong in every record, and ran its programs alone, passed in a third of the
+simulation's seeds; my tests had one seed. A check now takes at most half of a worker's part of the budget so far, and that worker is named in 46 of 46 seeds. The real and local figures here predate this.
+
 ## Blame
 
 "Two against one" names sound workers. In a program that varies in 1% of its executions, every conflict has a loser, and with two such programs one worker soon loses in both.
@@ -34,10 +37,10 @@ A named worker is drained through the catalog, so there is one mechanism and one
 
 | Workers | Wrong records | Runs with a divergence | Worker named | Sound worker named | Schedules checked |
 |---|---|---|---|---|---|
-| 5 | 1% | 10 | 10 | 0 | 0.67% |
-| 20 | 1% | 10 | 10 | 0 | 0.75% |
-| 5 | 0.1% | 9 | 0 | 0 | 0.72% |
-| 20 | 0.1% | 10 | 1 | 0 | 0.73% |
+| 5 | 1% | 10 | 10 | 0 | 0.60% |
+| 20 | 1% | 10 | 9 | 0 | 0.61% |
+| 5 | 0.1% | 10 | 0 | 0 | 0.58% |
+| 20 | 0.1% | 10 | 0 | 0 | 0.56% |
 
 At 0.1% the trials end after 2,048 equal records, so the run is incomplete but names nobody.
 

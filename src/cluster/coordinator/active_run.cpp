@@ -334,6 +334,8 @@ void ActiveRun::seal_run() {
 void ActiveRun::commit_seal(const SealedResult& sealed, const GroupNumbers& read_groups,
                             bool was_stopping) {
   RunSeal seal = summarize_result(sealed);
+  // The seal's own refresh may have found a conflict.
+  if (!was_stopping && awaits_investigation()) return finish_transition(std::monostate());
   // While the run explores, a reader may count a chunk that this seal lacks.
   if (!was_stopping && !seal.is_complete) return stop_run(StopReason::kNone);
   seal.lowest_loop_limit = find_lowest_loop_limit(specs_, sealed.result);

@@ -6,7 +6,7 @@ namespace heddle {
 namespace {
 
 constexpr uint32_t kMaxTrialCount = 128;
-constexpr uint32_t kMaxFailedTrialCount = 4;
+constexpr uint32_t kMaxFailedTrialCount = 8;
 constexpr uint32_t kMaxEqualTrialCount = 32;
 constexpr size_t kMaxEqualRecordCount = 2'048;
 

@@ -86,7 +86,13 @@ void ResultChecker::plan_checks(WorkerRegistry& workers, const RoundContext& con
                                 bool is_periodic) {
   for (auto next = running_checks_.begin(); next != running_checks_.end();) {
     const auto& [check_id, check] = *next++;
-    if (context.age_ms - check.start_age_ms < kTuning.checks.report_timeout_ms) continue;
+    // A worker lists a check until the heartbeat with its report, unless the command was lost.
+    const auto worker = workers.get_workers().find(check.worker_name);
+    if (worker != workers.get_workers().end() && worker->second.is_live &&
+        std::ranges::count(worker->second.get_heartbeat().check_ids(), check_id) > 0 &&
+        context.age_ms - check.start_age_ms < kTuning.checks.report_timeout_ms) {
+      continue;
+    }
     v1::CheckReport failure;
     failure.set_check_id(check_id);
     record_report(failure);
@@ -106,6 +112,7 @@ void ResultChecker::send_check(WorkerState& worker, const CheckedRange& range, R
   command.set_is_trial(check.trial_index.has_value());
   command.set_stores_records(stores_records);
   command.set_time_limit_ms(static_cast<int64_t>(check.time_limit_ms));
+  check.worker_name = worker.get_name();
   check.start_age_ms = context.age_ms;
   running_checks_[command.check_id()] = check;
   worker.add_commands(std::move(commands), context.now_ms);
@@ -155,9 +162,11 @@ void ResultChecker::plan_regular_check(WorkerRegistry& workers, const RoundConte
     return;
   }
   const double startup_ms = is_warm ? 0 : static_cast<double>(program.startup_ms);
+  // Early checks are short, so that a short run checks every worker too.
+  const double useful_ms = std::min(kCheckedScheduleCount * program.schedule_time_ms,
+                                    budget_ms_ / static_cast<double>(2 * checks_by_worker_.size()));
   const double time_limit_ms =
-      std::clamp(std::max(startup_ms, kCheckedScheduleCount * program.schedule_time_ms),
-                 tuning.min_duration_ms, tuning.max_duration_ms);
+      std::clamp(std::max(startup_ms, useful_ms), tuning.min_duration_ms, tuning.max_duration_ms);
   const RunningCheck check{.time_limit_ms = time_limit_ms,
                            .reserved_ms = startup_ms + time_limit_ms};
   if (cost_ms_ + check.reserved_ms > budget_ms_) return;

@@ -42,6 +42,7 @@ class ResultChecker {
   };
 
   struct RunningCheck {
+    std::string worker_name;
     int64_t start_age_ms = 0;
     double time_limit_ms = 0;
     double reserved_ms = 0;

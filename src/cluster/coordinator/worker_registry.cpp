@@ -125,6 +125,8 @@ void WorkerState::predict_effects(const v1::HeartbeatResponse& commands, int64_t
     heartbeat_.mutable_slots(static_cast<int>(command.slot_index()))->set_is_idle(false);
     *heartbeat_.add_batches() = command.batch();
   }
+  for (const v1::CheckCommand& check : commands.checks())
+    heartbeat_.add_check_ids(check.check_id());
   for (const v1::SplitCommand& split : commands.splits()) {
     if (const auto lease = leases_.find(split.lease_id()); lease != leases_.end()) {
       lease->second.pending_piece_count = split.piece_count() - 1;

@@ -40,8 +40,8 @@ struct SlotHistory {
 class WorkerState {
  public:
   const std::string& get_name() const { return heartbeat_.worker_name(); }
-  // Its `slots` and `batches` include the commands in flight; its `leases` are replaced by
-  // get_leases().
+  // Its `slots`, `batches` and `check_ids` include the commands in flight; its `leases` are
+  // replaced by get_leases().
   const v1::HeartbeatRequest& get_heartbeat() const { return heartbeat_; }
   const std::map<uint64_t, Lease>& get_leases() const { return leases_; }
   const SlotHistory& get_slot_history(size_t slot_index) const {

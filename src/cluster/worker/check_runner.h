@@ -18,6 +18,7 @@ class CheckRunner {
 
   // Calls `on_result` once for `command`, possibly before it returns.
   void add_check(const v1::CheckCommand& command);
+  const std::deque<v1::CheckCommand>& get_commands() const { return commands_; }
   // Drops the waiting checks, and ends the running one early.
   void cancel_checks();
 

@@ -172,6 +172,8 @@ class Worker::Service final : public SlotObserver {
       if (!has_estimate_grown(lease.report, report)) lease.report = report;
     }
     for (const auto& [batch_id, batch] : batches_) *request.add_batches() = batch.report;
+    for (const v1::CheckCommand& check : checks_.get_commands())
+      request.add_check_ids(check.check_id());
     if (get_time_ms() < fault_end_time_ms_) request.set_fault(fault_);
     if (spool_.is_stalled()) request.set_fault("storage does not acknowledge its chunks");
     // A slot may be blocked on the disk in the middle of a range, so the leases must expire too.

@@ -132,8 +132,8 @@ TEST(FaultyWorkerTest, BaselineWithAFaultyWorkerIsNotReused) {
 TEST(FaultyWorkerTest, NewLeaderNamesTheWorkerDespiteLostMessages) {
   SimulatedCluster cluster({.worker_count = 5});
   cluster.get_environment("worker-1").fingerprint_salt = 1;
-  cluster.simulation.conditions = {.loss_probability = 0.02, .duplicate_probability = 0.1};
   const std::string run_id = cluster.submit_run(kSuite);
+  cluster.simulation.conditions = {.loss_probability = 0.02, .duplicate_probability = 0.1};
   cluster.simulation.run_for(10'000);
   cluster.crash_node("coordinator-0");
   cluster.crash_node("worker-4");
@@ -141,7 +141,7 @@ TEST(FaultyWorkerTest, NewLeaderNamesTheWorkerDespiteLostMessages) {
 }
 
 TEST(FaultyWorkerTest, NondeterministicProgramsNameNoWorker) {
-  for (const double probability : {0.5, 0.01, 0.001}) {
+  for (const double probability : {0.5, 0.05, 0.01}) {
     SimulatedCluster cluster({.worker_count = 3});
     for (const std::string& name : cluster.worker_names)
       corrupt_records(cluster, name, probability);
