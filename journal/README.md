@@ -71,6 +71,9 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Looking for wrong verdicts](false-verdicts.md)
 - [Accepted races interleave](accepted-races.md)
 - [Long tests, bounded spins, clock loops and kernel threads](upstream-rules.md)
+- [Batches at the end of a very long schedule](atomic-batches.md)
+- [The model of io_uring](io-uring.md)
+- [What a recount of real projects found](upstream-recount.md)
 - [The wrappers add no warning](wrapper-warnings.md)
 
 ## Search, cluster and storage

@@ -52,5 +52,7 @@ With the 41 programs of the earlier study, which were not all run again, that ma
 ## Departures from the rule
 
 - Accesses before the first thread creation are no steps. They have no switch points, and a rule for `main` would turn a test's whole set-up into steps.
+  That loses no schedule: a plain step has no deviation, and nothing else can run there. A timer's signal needs the kernel model's thread, whose creation counts as the first.
+- `memcpy`, `memmove` and `memset` are two steps, so they can tear. GCC's inline structure assignment calls both callbacks before it copies, so it cannot; lowering each one to `memcpy` would slow all programs.
 - A rule for a variable makes all accesses to it steps, although it covers no code.
 - `free` and the string functions are no steps. The verdict names a suppressed race with one.
