@@ -46,6 +46,8 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Dead registers, reductions, and values that are only compared](input-relevance.md)
 - [Heap pools: addresses that depend less on the interleaving](heap-pools.md)
 - [A short path for the usual step](short-path.md)
+- [Fused steps and cheap polls](fused-steps.md)
+- [Why the steps of a known suffix are not skipped](skipping-steps.md)
 - [The cost of a small test case](small-cases.md)
 - [Review of the translator, reductions, tapes, pools and checkpoints](executor-speedups-review.md)
 
