@@ -45,8 +45,9 @@ target_link_options(heddle_runtime PRIVATE
   -nostartfiles
   LINKER:--exclude-libs=ALL,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
   LINKER:-Bsymbolic-functions,-znow,-zinitfirst,-zdefs
-  # The host's libstdc++.a must not call the guest's wrapper.
-  LINKER:--wrap=__cxa_allocate_exception
+  # The host's libstdc++.a must not call the guest's wrapper, nor allocate its emergency pool of
+  # exceptions in the guest's heap.
+  LINKER:--wrap=__cxa_allocate_exception,--wrap=__cxa_free_exception
   # The runtime's std::random_device replaces the one in libstdc++.a.
   LINKER:--allow-multiple-definition,--gc-sections)
 

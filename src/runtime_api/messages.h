@@ -113,8 +113,10 @@ struct Session {
   std::vector<std::string> arguments;  // Without argv[0].
   // If set, one byte follows the message, with the descriptor of shared_cache_layout.h.
   bool has_shared_cache = false;
+  // A memoizing process watches these from the program's start; see snapshot_mismatch.h.
+  std::vector<uint64_t> watched_addresses;
 
-  void visit_fields(auto& visit) { visit(arguments, has_shared_cache); }
+  void visit_fields(auto& visit) { visit(arguments, has_shared_cache, watched_addresses); }
 };
 
 struct SessionEnd {
@@ -370,6 +372,7 @@ struct ScheduleResult {
   ControlFidelity control_fidelity;
   std::vector<FaultNote> fault_notes;  // With TraceDetail::kStepsAndStacks.
   CrashState crash_state;              // If the schedule has ended with a crash or a power loss.
+  std::vector<uint64_t> missing_watched_addresses;  // For Session::watched_addresses.
   // Only the executor sets it: the ControlSchedules::Verdict on a failed check of a recovery run.
   std::optional<uint8_t> recovery_timing_verdict;
 
@@ -377,7 +380,7 @@ struct ScheduleResult {
     visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks,
           high_words, deviations, extended_step_count, restricted_loops, time_jumps,
           queried_name_mask, absent_paths, initial_state_hash, control_plan, control_fidelity,
-          fault_notes, crash_state);
+          fault_notes, crash_state, missing_watched_addresses);
   }
 };
 

@@ -153,6 +153,7 @@ bool detects_as_much(ScheduleSettings settings, const ScheduleSettings& old_sett
     settings.*member = std::min(settings.*member, old_settings.*member);
   };
   accept_increase(&ScheduleSettings::race_check);
+  accept_increase(&ScheduleSettings::leak_check);
   accept_increase(&ScheduleSettings::max_spurious_events);
   accept_increase(&ScheduleSettings::max_loop_iterations);
   accept_increase(&ScheduleSettings::memory_limit_mib);

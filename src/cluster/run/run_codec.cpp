@@ -14,7 +14,7 @@ HEDDLE_MAP_STRUCT(TreeLimits, bound, max_switches);
 HEDDLE_MAP_STRUCT(ScheduleSettings, max_step_accesses, max_stall_ms, max_steps, step_cpu_limit_ms,
                   memory_limit_mib, max_output_bytes, max_spurious_events, max_loop_iterations,
                   max_switch_step, cpu_count, faults, race_check, memory_model, file_system,
-                  expects_failure, skip_exit_code);
+                  expects_failure, skip_exit_code, leak_check);
 HEDDLE_MAP_STRUCT(ProgramSpec, name, limits, manifest_id, settings, uninstrumented_functions,
                   is_skipped, reused_from, program_id, configuration_id, has_assertions,
                   source_file_count, ndebug_file_count, manifest_patch);

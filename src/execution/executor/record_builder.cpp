@@ -82,6 +82,17 @@ Record make_diverged_record(Prefix prefix, Divergence divergence) {
                                    make_record_text(divergence.actual)}};
 }
 
+RecordBuilder::RecordBuilder(Symbolizer& symbolizer, const Manifest& manifest,
+                             TestProcess& replay_process)
+    : symbolizer_(symbolizer),
+      suppressions_(manifest.suppressions),
+      control_schedules_(replay_process, manifest.settings.get_max_stall_ns()) {
+  for (const std::string& rule : suppressions_) {
+    if (is_race_rule(rule)) race_rules_.push_back(rule);
+    if (rule.starts_with(kLeakRule)) leak_rules_.push_back(rule);
+  }
+}
+
 // Findings pair the sites, so there can be far more findings than sites.
 bool RecordBuilder::matches_site(const std::string& rule, const runtime_api::FindingSite& site) {
   if (rule_matches_.size() == kMaxCachedFindingCount) rule_matches_.clear();
@@ -95,11 +106,12 @@ bool RecordBuilder::matches_site(const std::string& rule, const runtime_api::Fin
 }
 
 std::string RecordBuilder::find_suppression(const runtime_api::RawFinding& raw) {
+  if (raw.kind == Outcome::kMemoryLeak) return find_matching_rule(leak_rules_, raw);
   if (!is_conflict_outcome(raw.kind) || corrupts_heap(raw)) return "";
   const bool is_unsanitized =
       raw.kind == Outcome::kDataRace &&
       std::ranges::any_of(raw.sites, &runtime_api::FindingSite::is_unsanitized);
-  return is_unsanitized ? std::string(kUnsanitizedRule) : find_matching_rule(suppressions_, raw);
+  return is_unsanitized ? std::string(kUnsanitizedRule) : find_matching_rule(race_rules_, raw);
 }
 
 std::string RecordBuilder::find_matching_rule(std::span<const std::string> rules,
@@ -333,7 +345,8 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
     // A finding that a rule of the user suppresses needs no message or signature.
     if (std::string rule = find_suppression(raw); !rule.empty()) {
       matched_rules.insert(std::move(rule));
-      if (!std::ranges::all_of(raw.sites, &runtime_api::FindingSite::is_step))
+      if (is_conflict_outcome(raw.kind) &&
+          !std::ranges::all_of(raw.sites, &runtime_api::FindingSite::is_step))
         uninterleaved_races.insert(locate_race(raw));
       continue;
     }

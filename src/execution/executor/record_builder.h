@@ -26,10 +26,7 @@ struct ResolvedFinding {
 class RecordBuilder {
  public:
   // The arguments must outlive this object. `replay_process` runs the control schedules.
-  RecordBuilder(Symbolizer& symbolizer, const Manifest& manifest, TestProcess& replay_process)
-      : symbolizer_(symbolizer),
-        suppressions_(manifest.suppressions),
-        control_schedules_(replay_process, manifest.settings.get_max_stall_ns()) {}
+  RecordBuilder(Symbolizer& symbolizer, const Manifest& manifest, TestProcess& replay_process);
 
   // Moves the switch points out of `result`, and gives its findings their verdict on timing. Throws
   // kUnavailable unless its status is kExecuted, kDiverged or kRefused. A schedule that exceeds a
@@ -61,6 +58,8 @@ class RecordBuilder {
 
   Symbolizer& symbolizer_;
   const std::vector<std::string>& suppressions_;
+  std::vector<std::string> race_rules_;
+  std::vector<std::string> leak_rules_;
   ControlSchedules control_schedules_;
   std::unordered_map<std::string, ResolvedFinding> findings_by_encoding_;
   // By the stack and the object of a site, and then by the rule.

@@ -232,7 +232,7 @@ bool TestProcess::begin_session() {
     }
   }
   is_configured_ = is_configured_ || send_configuration();
-  const runtime_api::Session session{arguments_, shared_cache_descriptor_ >= 0};
+  const runtime_api::Session session{arguments_, shared_cache_descriptor_ >= 0, watched_addresses_};
   const runtime_api::DescriptorMessage descriptor(shared_cache_descriptor_);
   return is_configured_ && runtime_api::send_message(socket_.get(), session) &&
          (!session.has_shared_cache ||
@@ -330,13 +330,24 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_on_fitting_snapshot(
     const runtime_api::BatchRequest& request) {
   set_busy(true);
   std::vector<runtime_api::ScheduleResult> results = exchange_batch(request);
-  if (runtime_api::is_snapshot_mismatch(results.front())) {
+  if (runtime_api::is_snapshot_mismatch(results.front()) &&
+      add_watched_addresses(results.front())) {
     stop_process();
     results = exchange_batch(request);
   }
   if (results.size() > 1 && runtime_api::is_snapshot_mismatch(results.back())) results.pop_back();
   set_busy(false);
   return results;
+}
+
+// Returns whether to restart the process. Each restart loses its cache, so their number is limited.
+bool TestProcess::add_watched_addresses(const runtime_api::ScheduleResult& result) {
+  constexpr int kMaxRestartCount = 8;
+  if (result.missing_watched_addresses.empty()) return true;
+  if (watch_restart_count_ == kMaxRestartCount) return false;
+  ++watch_restart_count_;
+  std::ranges::copy(result.missing_watched_addresses, std::back_inserter(watched_addresses_));
+  return true;
 }
 
 std::vector<runtime_api::ScheduleResult> TestProcess::exchange_batch(

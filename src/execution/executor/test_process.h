@@ -63,6 +63,7 @@ class TestProcess {
   SandboxOptions make_sandbox_options() const;
   std::vector<runtime_api::ScheduleResult> run_on_fitting_snapshot(
       const runtime_api::BatchRequest& request);
+  bool add_watched_addresses(const runtime_api::ScheduleResult& result);
   void measure_root_length();
   std::string make_start_key() const;
   bool send_configuration() const;
@@ -91,6 +92,8 @@ class TestProcess {
   bool is_configured_ = false;
   bool is_long_test_ = false;  // In the last Configuration.
   bool has_session_ = false;
+  std::vector<uint64_t> watched_addresses_;  // As in Session.
+  int watch_restart_count_ = 0;
   std::vector<runtime_api::Module> modules_;
   std::vector<uint64_t> counters_;
   double session_start_cpu_seconds_ = 0;  // Of the process.

@@ -118,7 +118,7 @@ std::string encode_manifest(const Manifest& manifest) {
   const auto& [max_step_accesses, max_stall_ms, max_steps, step_cpu_limit_ms, memory_limit_mib,
                max_output_bytes, max_spurious_events, max_loop_iterations, max_switch_step,
                cpu_count, faults, race_check, memory_model, file_system, expects_failure,
-               skip_exit_code] = manifest.settings;
+               skip_exit_code, leak_check] = manifest.settings;
   message.set_max_step_accesses(max_step_accesses);
   message.set_max_stall_ms(max_stall_ms);
   message.set_max_steps(max_steps);
@@ -130,6 +130,7 @@ std::string encode_manifest(const Manifest& manifest) {
   message.set_max_switch_step(max_switch_step);
   if (cpu_count != kDefaultCpuCount) message.set_cpu_count(cpu_count);
   message.set_faults(faults);
+  message.set_leak_check(leak_check);
   message.set_race_check(race_check);
   message.set_expects_failure(expects_failure);
   message.set_skip_exit_code(skip_exit_code);
@@ -202,7 +203,8 @@ Manifest decode_manifest(std::string_view bytes) {
       .memory_model = static_cast<MemoryModel>(message.memory_model()),
       .file_system = static_cast<FileSystemModel>(message.file_system()),
       .expects_failure = message.expects_failure(),
-      .skip_exit_code = message.skip_exit_code()};
+      .skip_exit_code = message.skip_exit_code(),
+      .leak_check = message.leak_check()};
   return manifest;
 }
 

@@ -24,6 +24,8 @@ bool matches_stack(std::string_view pattern, std::span<const Frame> stack);
 inline constexpr std::string_view kTimingRule = "timing:";
 // A call whose stack matches such a rule gets no fault.
 inline constexpr std::string_view kFaultRule = "fault:";
+// As in LeakSanitizer, it matches the stack of the allocation.
+inline constexpr std::string_view kLeakRule = "leak:";
 
 inline constexpr std::string_view kRaceRule = "race:";
 inline constexpr std::string_view kTopFrameRaceRule = "race_top:";
@@ -37,8 +39,8 @@ std::vector<std::string> parse_suppressions(std::string_view text, std::string_v
 // Whether `rule` has a type that applies to races.
 bool is_race_rule(std::string_view rule);
 
-// Whether `rule` suppresses a race or use after free in which one access has the frames `stack` and
-// touches the global variable `variable_name`, which may be empty.
+// Whether `rule` suppresses a leak, race or use after free in which one site has the frames `stack`
+// and touches the global variable `variable_name`, which may be empty.
 bool matches_suppression(std::string_view rule, std::span<const Frame> stack,
                          std::string_view variable_name);
 

@@ -223,7 +223,9 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
                         options.recovery_arguments);
     app.add_flag_callback(
         "--no-race-check", [&options] { options.race_check = false; },
-        "Do not detect data races, use after free and buffer overflows");
+        "Do not detect data races, memory errors and leaks");
+    app.add_flag_callback(
+        "--no-leak-check", [&options] { options.leak_check = false; }, "Do not detect leaks");
     app.add_flag_callback(
         "--expects-failure", [&options] { options.expects_failure = true; },
         "Exit code 0 is a bug, and all others pass");

@@ -113,6 +113,8 @@ std::string format_run_command(const Manifest& manifest, const TreeLimits& limit
     add_option("--recovery-argument", argument);
   }
   if (!manifest.settings.race_check) command += " --no-race-check";
+  if (manifest.semantics_version >= 6 && !manifest.settings.leak_check)
+    command += " --no-leak-check";
   if (!manifest.suppressions.empty()) {
     add_option("--suppressions", (output_directory / "suppressions").string());
   }

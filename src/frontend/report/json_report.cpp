@@ -106,6 +106,7 @@ JsonObject build_program_json(const RunReport& report, size_t index) {
           {"completed_switches", convert_optional(result.completed_switches)},
           {"memory_model", get_memory_model_name(program.settings.memory_model)},
           {"race_check", program.settings.race_check},
+          {"leak_check", program.settings.checks_leaks()},
           {"faults", list_fault_names(program.settings.faults)},
           {"file_system", get_file_system_name(program.settings.file_system)},
           {"max_spurious_events", program.settings.max_spurious_events},

@@ -27,6 +27,7 @@ ScheduleSettings make_schedule_settings(const ProgramOptions& options) {
   settings.faults = options.faults.value();
   settings.file_system = options.file_system.value();
   settings.race_check = options.race_check.value();
+  settings.leak_check = options.leak_check.value();
   settings.expects_failure = options.expects_failure.value_or(false);
   settings.skip_exit_code = options.skip_exit_code.value_or(0);
   return settings;

@@ -31,6 +31,7 @@ ProgramOptions merge_program_options(std::initializer_list<ProgramOptions> layer
     override_value(merged.file_system, layer.file_system);
     override_value(merged.recovery_arguments, layer.recovery_arguments);
     override_value(merged.race_check, layer.race_check);
+    override_value(merged.leak_check, layer.leak_check);
     override_value(merged.expects_failure, layer.expects_failure);
     override_value(merged.gtest, layer.gtest);
     override_value(merged.catch2, layer.catch2);
@@ -79,6 +80,7 @@ ProgramOptions read_program_options(const TomlTable& table,
   }
   options.faults = read_faults(table, declare_key("faults"));
   options.race_check = table.get_boolean(declare_key("race_check"));
+  options.leak_check = table.get_boolean(declare_key("leak_check"));
   options.expects_failure = table.get_boolean(declare_key("expects_failure"));
   options.gtest = table.get_boolean(declare_key("gtest"));
   options.catch2 = table.get_boolean(declare_key("catch2"));
@@ -166,6 +168,7 @@ ProgramOptions get_default_program_options() {
           .file_system = settings.file_system,
           .recovery_arguments = std::vector<std::string>(),
           .race_check = settings.race_check,
+          .leak_check = settings.leak_check,
           .gtest = false,
           .catch2 = false,
           .doctest = false,

@@ -32,6 +32,7 @@ struct ProgramOptions {
   std::optional<FileSystemModel> file_system;
   std::optional<std::vector<std::string>> recovery_arguments;
   std::optional<bool> race_check;
+  std::optional<bool> leak_check;
   std::optional<bool> expects_failure;
   std::optional<uint64_t> skip_exit_code;
   std::optional<bool> gtest;

@@ -28,6 +28,9 @@ inline constexpr uint64_t kPoolSize = 8 * kMebibyte + 5 * kPageSize;
 inline constexpr uint64_t kFirstPoolBlockOffset = 9 * kPageSize + 1024;
 static_assert(kPoolsOffset + kPooledClassCount * kPoolSize <= kHeaps.slot_size);
 
+// Each byte of a new block, apart from the middle of a large one.
+inline constexpr uint8_t kUninitializedByte = 0xbe;
+
 // A site is a hash of a caller of malloc and the size class.
 inline constexpr uint32_t kSiteBitCount = 14;
 
@@ -73,6 +76,7 @@ struct HeapActivity {
     allocated_classes |= other.allocated_classes;
     reused_classes |= other.reused_classes;
     freed_classes |= other.freed_classes;
+    live_block_change += other.live_block_change;
   }
 
   uint32_t allocation_count = 0;
@@ -81,6 +85,7 @@ struct HeapActivity {
   // These two count only blocks with BlockDescriptor::was_shared.
   uint64_t reused_classes = 0;
   uint64_t freed_classes = 0;
+  int64_t live_block_change = 0;  // All allocations, minus all frees.
 };
 
 #pragma GCC visibility push(hidden)

@@ -59,14 +59,15 @@ enum class Service : uint8_t {
   kOfferFault,
   // `object` is the text of a FaultNote on the last fault, and `value` the ID of a change or 0.
   kDescribeFault,
-  kSetStepHook,        // From now on, each step ends with a call of the guest function at `value`.
-  kEndStepHook,        // That function has finished.
-  kReportFailedCheck,  // A test framework has printed its first failed check.
-  kNoteException,      // The thread has allocated the exception `object`.
-  kReportException,    // A test framework's first failure is the exception `object`.
-  kReportPathQuery,    // Adds `value` to Record::queried_name_mask.
-  kReportAbsentPath,   // The `value` bytes at `object` are a path for Record::absent_paths.
-  kReadCpuCount,       // Returns cpu_count.
+  kSetStepHook,  // From now on, each step ends with a call of the guest function at `value`.
+  kEndStepHook,  // That function has finished.
+  kControlLeakCheck,
+  kReportFailedCheck,    // A test framework has printed its first failed check.
+  kNoteException,        // The thread has allocated the exception `object`.
+  kReportException,      // A test framework's first failure is the exception `object`.
+  kReportPathQuery,      // Adds `value` to Record::queried_name_mask.
+  kReportAbsentPath,     // The `value` bytes at `object` are a path for Record::absent_paths.
+  kReadCpuCount,         // Returns cpu_count.
   kHasFailedSpuriously,  // Returns whether the step's weak compare-exchange has.
   kSystemCall,           // `object` points to a SystemCall.
 
@@ -97,8 +98,23 @@ enum class ReadingSource : uint8_t {
 // which counts as no system call, and repeat its request.
 inline constexpr Word kNeedsStepReply = Word{1} << 64;
 
-// As the `operand` of a kProcessExit: the step goes on, until a silent kProcessExit ends it.
-inline constexpr Word kDeferredExit = 1;
+// The `operand` of a kProcessExit.
+enum ExitFlag : uint8_t {
+  kDeferredExit = 1,  // The step goes on, until a silent kProcessExit ends it.
+  kLeakCheckAtExit =
+      2,  // The exit handlers have run, and the program has not turned the check off.
+  kEmptyStackAtExit = 4,  // main has returned, so its stack has only stale pointers.
+};
+
+// The `operand` of a Service::kControlLeakCheck, for <sanitizer/lsan_interface.h>.
+enum class LeakCommand : uint8_t {
+  kCheck,
+  kIgnoreBlock,   // The one that contains `object`.
+  kAddRegion,     // The `value` bytes at `object` are roots.
+  kRemoveRegion,  // They no longer are.
+  kDisable,       // The thread's allocations are ignored until the matching kEnable.
+  kEnable,
+};
 
 enum class Interruption : uint8_t {
   kNone,  // The host has changed nothing.

@@ -37,6 +37,7 @@ struct GuestThread {
   uint8_t created_thread_count;
   bool has_seeded_generator;  // The thread has called srand since its last call of rand.
   uint8_t cpu_number;         // 1 + the CPU that sched_getcpu prefers, or 0 before the first call.
+  uint8_t exit_flags;         // ExitFlag values.
   CancellationState cancellation;
   AtomicCallState atomics;
   DescriptorReuse descriptor;
@@ -48,8 +49,9 @@ struct GuestThread {
   std::array<char, 16> name;
   StackAttributes stack;
   ThreadOutput output;
-  // These two outlast the thread, if another gets its number.
+  // These three outlast the thread, if another gets its number.
   ThreadHeap heap;
+  const void* dynamic_thread_vector;  // A root of the leak check, since it is never freed.
   std::array<AcquiredOnce, kOnceSlotCount> acquired_onces;
   KeyValues keys;
 };
@@ -107,6 +109,7 @@ struct alignas(kPageSize) GuestProcess {
   StartArguments start;
   ProcessOutput output;
   bool has_reused_thread_number;
+  bool has_checked_leaks;      // By __lsan_do_leak_check, which replaces the check at exit.
   ThreadId last_sized_thread;  // The highest thread with a requested_stack_size, or 0.
   uint8_t last_cpu_number;     // 1 + the last result of sched_getcpu in any thread, or 0.
 };

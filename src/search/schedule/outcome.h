@@ -13,7 +13,7 @@ enum class OutcomeClass : uint8_t {
   kNoBug,
   kFailure,  // One thread ends the schedule. A finding has that thread's site.
   kWait,     // The schedule cannot end. A finding has a site for each unfinished thread.
-  kMemory,   // The schedule goes on. A finding starts with the site of the invalid access.
+  kMemory,   // The schedule goes on. A finding starts with the invalid access or the allocation.
 };
 
 struct OutcomeProperties {
@@ -35,6 +35,8 @@ inline constexpr auto kOutcomeProperties = std::to_array<OutcomeProperties>({
     {"use_after_free", OutcomeClass::kMemory, true},
     {"buffer_overflow", OutcomeClass::kMemory},
     {"timing_assumption", OutcomeClass::kNoBug},
+    {"memory_leak", OutcomeClass::kMemory},
+    {"uninitialized_read", OutcomeClass::kMemory},
 });
 static_assert(kOutcomeProperties.size() == static_cast<size_t>(kLastOutcome) + 1);
 

@@ -23,9 +23,11 @@ enum class Outcome : uint8_t {
   kUseAfterFree = 7,
   kBufferOverflow = 8,
   kTimingAssumption = 9,  // No bug: a check assumes that at most max_stall passes.
+  kMemoryLeak = 10,
+  kUninitializedRead = 11,
 };
 
-inline constexpr Outcome kLastOutcome = Outcome::kTimingAssumption;
+inline constexpr Outcome kLastOutcome = Outcome::kUninitializedRead;
 
 // Consecutive steps with the same alternatives of one kind. Each (step, alternative) is one child.
 // A span of deviations has one step, and is_preemption is set.

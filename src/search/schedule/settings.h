@@ -67,12 +67,14 @@ struct ScheduleSettings {
   FileSystemModel file_system = FileSystemModel::kOrdered;
   bool expects_failure = false;  // Exit code 0 fails, and all others pass.
   uint32_t skip_exit_code = 0;   // If not 0, this exit code passes.
+  bool leak_check = true;        // It has no effect without race_check.
 
   bool is_failing_exit_code(uint64_t exit_code) const {
     if (exit_code == 0) return expects_failure;
     return !expects_failure && exit_code != skip_exit_code;
   }
 
+  bool checks_leaks() const { return leak_check && race_check; }
   bool has_fault(ChoiceKind kind) const { return (faults & get_fault_bit(kind)) != 0; }
   bool has_crash_faults() const {
     return has_fault(ChoiceKind::kCrash) || has_fault(ChoiceKind::kPowerLoss);

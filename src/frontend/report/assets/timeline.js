@@ -8,7 +8,7 @@ const MIN_LABELED_COLUMN_WIDTH = 18;
 const STEP_NUMBER_DIGIT_WIDTH = 7;
 const BLOCKING_KINDS = ["deadlock", "hang"];
 const ENDING_KINDS = ["assertion", "crash", "exit_code", "timing_assumption"];
-const MEMORY_KINDS = ["data_race", "use_after_free", "buffer_overflow"];
+const MEMORY_KINDS = ["data_race", "use_after_free", "buffer_overflow", "uninitialized_read"];
 
 function describeStep(step) {
   const parts = [step.operation, step.object, step.value, step.memory_order, step.location, ...step.deviations];

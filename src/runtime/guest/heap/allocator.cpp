@@ -48,7 +48,7 @@ void fill_with_pattern(uint8_t* pointer, uint64_t size) {
   size = align_up(size, sizeof(Vector));
   for (uint64_t offset = 0; offset < size; offset += sizeof(Vector)) {
     if (offset == kMaxPatternSize) offset = std::max(offset, size - kMaxPatternSize);
-    *reinterpret_cast<volatile Vector*>(pointer + offset) = Vector{} + 0xbe;
+    *reinterpret_cast<volatile Vector*>(pointer + offset) = Vector{} + kUninitializedByte;
   }
 }
 

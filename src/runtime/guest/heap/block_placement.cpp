@@ -207,9 +207,9 @@ uint64_t take_donated_block(ThreadId donor, BlockDescriptor descriptor) {
       read_previous_descriptor(header).state == 0) {
     // A free block has only the red zones around it.
     descriptor.size = descriptor.get_block_size();
+    descriptor.state = BlockDescriptor::kFree;
     heddle_mark_new_block(to_pointer(placement.block), descriptor,
                           {placement.block, placement.origin.site});
-    descriptor.state = BlockDescriptor::kFree;
     store_fields(header.descriptor, descriptor);
   }
   placement.origin.replaced_block = placement.block;

@@ -100,7 +100,8 @@ CallResult emulate_scheduling_call(const SystemCall& call) {
     case SYS_exit_group:
       if ((first & 0xff) == 0) check_unjoined_stack_guards();
       if (has_crash_faults()) offer_crash_at_exit(first & 0xff);
-      return call_operation(OperationKind::kProcessExit, nullptr, 0, first & 0xff);
+      return heddle_call_host({.operation = OperationKind::kProcessExit}, 0, first & 0xff,
+                              get_guest_thread().exit_flags);
     case SYS_nanosleep:
       return -clock_nanosleep(CLOCK_MONOTONIC, 0, get_pointer<timespec>(call, 0),
                               get_pointer<timespec>(call, 1));

@@ -19,6 +19,7 @@
 #include "runtime/guest/kernel/thread_attributes.h"
 #include "runtime/guest/libc/glibc_internals.h"
 #include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/guest/sanitizer/leak_interface.h"
 #include "runtime/guest/sanitizer/scope_marks.h"
 #include "runtime/guest/sync/cancellation.h"
 #include "runtime/guest/sync/stack_limit.h"
@@ -88,7 +89,9 @@ void create_descriptor(ThreadId thread) {
   if (get_static_tls_range(thread).begin < get_scope_table(thread).end) {
     end_schedule(Service::kRefuse, "more than 32 MiB of thread-local storage");
   }
-  initialize_descriptor(get_thread_pointer(thread), thread, create_dynamic_thread_vector());
+  VectorEntry* vector = create_dynamic_thread_vector();
+  get_guest_thread(thread).dynamic_thread_vector = vector;
+  initialize_descriptor(get_thread_pointer(thread), thread, vector);
 }
 
 // Returns when the thread's routine returns or pthread_exit has unwound it.
@@ -100,12 +103,23 @@ void run_routine(GuestThread& thread) {
   thread.cancellation.is_disabled = true;
 }
 
+[[noreturn, gnu::always_inline]] inline void exit_after_routine(int exit_code) {
+  get_guest_thread().exit_flags |= kEmptyStackAtExit;
+  std::exit(exit_code);
+}
+
+// The last handler that exit calls.
+void finalize_process() {
+  reinterpret_cast<void (*)()>(guest_process.start.loader_finalizer)();
+  if (needs_leak_check()) get_guest_thread().exit_flags |= kLeakCheckAtExit;
+}
+
 [[noreturn]] void finish_thread() {
   destroy_key_values();
   check_stack_guard(current_thread_id);
   if (has_crash_faults()) offer_crash_after_stores();
   call_service(Service::kEndThread);
-  std::exit(0);
+  exit_after_routine(0);
 }
 
 [[noreturn]] void run_child_thread() {
@@ -233,8 +247,8 @@ GuestThread& create_thread(ThreadRole role, void* (*routine)(void*), void* argum
 int run_main(int /*argument_count*/, char** /*arguments*/, char** /*environment*/) {
   GuestThread& thread = get_guest_thread();
   thread.routine = [](void* /*argument*/) -> void* {
-    std::exit(guest_process.start.main(guest_process.start.argument_count,
-                                       guest_process.start.arguments, environ));
+    exit_after_routine(guest_process.start.main(guest_process.start.argument_count,
+                                                guest_process.start.arguments, environ));
   };
   run_routine(thread);
   finish_thread();
@@ -291,7 +305,7 @@ HEDDLE_EXPORT int __libc_start_main(int (*main)(int, char**, char**), int argume
       [] {
         guest_configuration.libc.start_main(run_main, guest_process.start.argument_count,
                                             guest_process.start.arguments, nullptr, nullptr,
-                                            guest_process.start.loader_finalizer, nullptr);
+                                            reinterpret_cast<void*>(finalize_process), nullptr);
       },
       get_stack_range(0).end);
 }

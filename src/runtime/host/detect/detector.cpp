@@ -4,6 +4,7 @@
 
 #include "runtime/guest/state.h"
 #include "runtime/host/detect/conflict_monitor.h"
+#include "runtime/host/detect/heap_index.h"
 #include "runtime/host/shadow/marks.h"
 #include "runtime/host/shadow/monitored_code.h"
 #include "runtime/host/support/debugger_hooks.h"
@@ -30,6 +31,18 @@ bool Detector::watch_granules(const GranuleSet& granules) {
   return true;
 }
 
+void Detector::watch_from_start(uint64_t address) {
+  page_tracker->statuses[address / kPageSize].is_watched = true;
+  watched_.insert_address(address);
+  watched_from_start_.insert_address(address);
+}
+
+void Detector::end_native_watching() {
+  for (const auto& [page, granules] : watched_from_start_.get_granules_by_page()) {
+    page_tracker->statuses[page].is_watched = false;
+  }
+}
+
 void Detector::enable_memoization() {
   filter_.enable_memoization(memory_, [this](const PageGranules& suspect) {
     const uint64_t page = suspect.pages.begin;
@@ -45,7 +58,10 @@ void Detector::finish_checks() {
 
 void Detector::resume_after_rollback() {
   filter_.resume_after_rollback();
-  if (!unwatched_suspects_.empty()) unwatched_suspects_ = {};
+  if (!unwatched_suspects_.empty()) {
+    unwatched_suspects_ = {};
+    allocation_suspects_.clear();
+  }
   reporter_.resume_after_rollback();
 }
 
@@ -89,6 +105,9 @@ void Detector::report_access(const Accessor& accessor, const WatchedAccess& watc
   RaceReporter::Access access{watched_access, accessor.thread, accessor.time,
                               accessor.fenced_write};
   if (FrameMarks::is_event(access.kind)) return frame_marks_.add_event(access, watched_);
+  if (is_heap_address(access.range.begin)) {
+    allocations_.add_access(accessor.thread, watched_access, watched_);
+  }
   if (access.kind == AccessKind::kReadAfterReturn) access.kind = AccessKind::kRead;
   if (access.kind == AccessKind::kWriteAfterReturn) access.kind = AccessKind::kWrite;
   const bool is_after_return = access.kind != watched_access.kind;
@@ -152,6 +171,42 @@ void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, Address
   filter_host_access(accessor, access);
   if (kind == AccessKind::kFree) filter_.set_pages_freed(pages, true);
   add_watched_access(accessor, kind, range, context);
+}
+
+const GranuleAllocation* Detector::find_allocation(uint64_t address) {
+  const AddressRange byte{address, address + 1};
+  if (watched_.intersects(byte)) {
+    const GranuleAllocation& allocation = allocations_.get_allocation(address);
+    if (allocation.is_known || !undo_log_.is_logging() || watched_from_start_.intersects(byte)) {
+      return &allocation;
+    }
+  }
+  unwatched_suspects_.insert_address(address);
+  allocation_suspects_.push_back(address);
+  return nullptr;
+}
+
+// The pattern alone proves nothing, since the program may have stored it.
+void Detector::check_initialization(ThreadId thread, AddressRange range, const Context& context) {
+  if (!is_heap_address(range.begin) || range.begin % range.size() != 0) return;
+  const uint16_t mask = AllocationHistory::get_byte_mask(range);
+  if ((allocations_.get_allocation(range.begin).written_bytes & mask) != 0 ||
+      find_allocation(range.begin) == nullptr) {
+    return;
+  }
+  const std::string description = "atomic read of " + format_byte_count(range.size());
+  report_findings(context, [&] {
+    reporter_.add_single_finding(
+        Outcome::kUninitializedRead, description + " of the heap that no store has written",
+        stacks_.find_stack_index(thread, context), {thread, description, range.begin});
+  });
+}
+
+void Detector::add_leak(AddressRange bytes, const GranuleAllocation& allocation) {
+  const std::string size = format_byte_count(bytes.size());
+  reporter_.add_single_finding(Outcome::kMemoryLeak, "leak of a block of " + size,
+                               allocation.stack_index,
+                               {allocation.thread, "allocation of " + size, bytes.begin});
 }
 
 void Detector::add_invalid_index(ThreadId thread, int64_t index, uint64_t length,

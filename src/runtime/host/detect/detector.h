@@ -5,6 +5,7 @@
 #include <functional>
 #include <span>
 
+#include "runtime/host/detect/allocation_history.h"
 #include "runtime/host/detect/frame_marks.h"
 #include "runtime/host/detect/race_filter.h"
 #include "runtime/host/detect/race_reporter.h"
@@ -39,6 +40,10 @@ class Detector {
   // Returns false, and watches nothing, if a past access to one of `granules` can be part of a
   // finding.
   bool watch_granules(const GranuleSet& granules);
+  // For a memoizing process. The first watches the granule at `address` before the program starts,
+  // and the second, before the snapshot, leaves those granules to the Machine.
+  void watch_from_start(uint64_t address);
+  void end_native_watching();
   const GranuleSet& get_watched_granules() const { return watched_; }
   // Unless `handler` is null, it gets the watched accesses instead of the reporter.
   void divert_watched_accesses(AccessHandler handler) { access_handler_ = std::move(handler); }
@@ -69,6 +74,13 @@ class Detector {
   // `kind` is kAllocate, kWrite or kFree for whole pages, or kUseAfterFree for a double free.
   void add_heap_event(const Accessor& accessor, AccessKind kind, AddressRange range,
                       const Context& context);
+  // Call this before add_atomic_access if an atomic operation reads only kUninitializedByte.
+  void check_initialization(ThreadId thread, AddressRange range, const Context& context);
+  // Returns the last allocation of the granule at `address`. Returns null, and makes the granule a
+  // suspect, if the schedule may have allocated it while it was not watched.
+  const GranuleAllocation* find_allocation(uint64_t address);
+  void add_leak(AddressRange bytes, const GranuleAllocation& allocation);
+  AllocationHistory& get_allocation_history() { return allocations_; }
   void add_invalid_index(ThreadId thread, int64_t index, uint64_t length, const Context& context);
 
   // Whether another thread has accessed the stack of `thread`.
@@ -103,6 +115,8 @@ class Detector {
 
   // If there are any, the findings are incomplete: run the schedule again with them watched.
   const GranuleSet& get_unwatched_suspects() const { return unwatched_suspects_; }
+  // The suspects of find_allocation. If watching them does not suffice, watch_from_start does.
+  const std::vector<uint64_t>& get_allocation_suspects() const { return allocation_suspects_; }
   const std::vector<runtime_api::RawFinding>& get_findings() const {
     return reporter_.get_findings();
   }
@@ -144,6 +158,9 @@ class Detector {
   std::array<ThreadArea, kMaxThreadCount> areas_;
   GranuleSet watched_;
   GranuleSet unwatched_suspects_;
+  AllocationHistory allocations_{undo_log_};
+  GranuleSet watched_from_start_;
+  std::vector<uint64_t> allocation_suspects_;
 };
 
 }  // namespace heddle::runtime

@@ -48,6 +48,10 @@ class GranuleSet {
     members |= granules;
   }
 
+  void insert_address(uint64_t address) {
+    insert(address / kPageSize, Granules().set(address % kPageSize / kGranuleSize));
+  }
+
   uint64_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
   const std::map<uint64_t, Granules>& get_granules_by_page() const { return granules_by_page_; }

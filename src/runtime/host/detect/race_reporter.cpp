@@ -6,6 +6,7 @@
 #include "runtime/guest/sanitizer/accepted_accesses.h"
 #include "runtime/guest/state.h"
 #include "runtime/host/detect/accepted_code.h"
+#include "runtime/host/detect/heap_index.h"
 #include "runtime/host/support/word_hash.h"
 
 namespace heddle::runtime {
@@ -23,11 +24,6 @@ runtime_api::FindingSite::Role get_site_role(AccessKind kind) {
   if (kind == AccessKind::kFree || kind == kEarlierFree) return Role::kFree;
   return kind == AccessKind::kWrite || kind == AccessKind::kAtomicWrite ? Role::kWrite
                                                                         : Role::kOther;
-}
-
-bool is_heap_address(uint64_t address) {
-  return kHeaps.get_range().contains(address) || kLibcHeaps.get_range().contains(address) ||
-         kHugePageHeaps.get_range().contains(address);
 }
 
 // A schedule with more findings reports each pair of stacks for only one address.
@@ -198,6 +194,14 @@ void RaceReporter::add_invalid_index(ThreadId thread, int64_t index, uint64_t le
                        .message = "index " + std::to_string(index) +
                                   " is outside an array of length " + std::to_string(length),
                        .sites = {{thread, "array access", 0, stacks_.get_stack(stack_index)}}});
+}
+
+void RaceReporter::add_single_finding(Outcome kind, std::string message, uint32_t stack_index,
+                                      runtime_api::FindingSite site) {
+  const std::array<uint64_t, 2> key{stacks_.get_group(stack_index), static_cast<uint64_t>(kind)};
+  if (!is_new_key(hash_words(key))) return;
+  site.stack = stacks_.get_stack(stack_index);
+  findings_.push_back({.kind = kind, .message = std::move(message), .sites = {std::move(site)}});
 }
 
 void RaceReporter::add_lifetime_end(ThreadId owner, AddressRange range, const GranuleSet& watched) {
@@ -380,8 +384,7 @@ runtime_api::FindingSite RaceReporter::describe_access(const WordAccess& access,
       access.kind == AccessKind::kRedZone ? "allocation of an adjacent block" : "free";
   if (access.kind == AccessKind::kAllocate) description = "allocation";
   if (kind < kNames.size()) {
-    description = std::string(kNames[kind]) + " of " + std::to_string(access.access_size) +
-                  (access.access_size == 1 ? " byte" : " bytes");
+    description = std::string(kNames[kind]) + " of " + format_byte_count(access.access_size);
   }
   // The kernel model checks no bytes of its own except the one that stands for each descriptor.
   if (kKernelArenas.get_range().contains(address)) {

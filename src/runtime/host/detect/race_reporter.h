@@ -19,6 +19,10 @@ inline bool is_atomic_access(AccessKind kind) {
   return kind == AccessKind::kAtomicRead || kind == AccessKind::kAtomicWrite;
 }
 
+inline std::string format_byte_count(uint64_t count) {
+  return std::to_string(count) + (count == 1 ? " byte" : " bytes");
+}
+
 class RaceReporter {
  public:
   // With more distinct findings, suppressions could hide the ones that were dropped.
@@ -45,6 +49,9 @@ class RaceReporter {
   // `address` is in the red zone of a local array.
   void add_frame_overflow(const Access& access, uint64_t address);
   void add_invalid_index(ThreadId thread, int64_t index, uint64_t length, uint32_t stack_index);
+  // Adds at most one finding per `kind` and stack. That stack becomes the one of `site`.
+  void add_single_finding(Outcome kind, std::string message, uint32_t stack_index,
+                          runtime_api::FindingSite site);
   // The variables of `owner` in `range` have ended.
   void add_lifetime_end(ThreadId owner, AddressRange range, const GranuleSet& watched);
 

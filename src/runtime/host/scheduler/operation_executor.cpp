@@ -19,6 +19,14 @@ Request make_fault_request(const Machine& machine, uint64_t address) {
           address};
 }
 
+// An exchange may be meant as a store, so it does not count.
+bool reads_heap_pattern(const RequestHeader& header, Word value) {
+  constexpr Word kPattern = ~Word{0} / UINT8_MAX * kUninitializedByte;
+  return is_atomic_operation(header.operation) && header.operation != OperationKind::kAtomicStore &&
+         header.operation != OperationKind::kAtomicExchange &&
+         value == kPattern >> 8 * (sizeof(Word) - header.size);
+}
+
 }  // namespace
 
 Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* step) {
@@ -36,7 +44,7 @@ Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* st
     step->memory_order = request.header.order;
   }
   if (kind == OperationKind::kProcessExit) {
-    if (request.operand != kDeferredExit) state_.ending = Ending::kRequest;
+    if ((request.operand & kDeferredExit) == 0) end_process(thread);
     return request.value;
   }
   if (kind == OperationKind::kThreadCreate &&
@@ -101,6 +109,17 @@ Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* st
   return reply;
 }
 
+void OperationExecutor::end_process(ThreadId thread) {
+  state_.ending = Ending::kRequest;
+  const Request& request = state_.threads[thread].request;
+  if ((request.operand & kLeakCheckAtExit) == 0 ||
+      state_.settings.is_failing_exit_code(static_cast<uint64_t>(request.value))) {
+    return;
+  }
+  state_.leak_check.check_heap((request.operand & kEmptyStackAtExit) != 0 ? thread
+                                                                          : ThreadSet::kEnd);
+}
+
 // Executes an operation that would block: a failed try, a cancellation, a timeout or a spurious
 // wakeup.
 Word OperationExecutor::interrupt_wait(Operation& operation) {
@@ -138,6 +157,10 @@ void OperationExecutor::check_access(const Operation& operation, Word old_state,
   if (is_once && monitor_marking != MonitorMarking::kOff &&
       static_cast<uint8_t>(old_state | operation.state) == 0) {
     ++range.begin;
+  }
+  if (static_cast<uint8_t>(old_state) == kUninitializedByte &&
+      reads_heap_pattern(operation.request.header, old_state)) [[unlikely]] {
+    state_.detector.check_initialization(thread, range, state_.threads[thread].context);
   }
   state_.sync.happens_before.call_with_clock(thread, clock, [&] {
     state_.detector.add_atomic_access(accessor, operation.access_kind, range,

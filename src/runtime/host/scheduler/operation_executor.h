@@ -23,6 +23,7 @@ class OperationExecutor {
   uint64_t get_spurious_wakeup_count() const { return spurious_wakeup_count_; }
 
  private:
+  void end_process(ThreadId thread);
   Word interrupt_wait(Operation& operation);
   void check_access(const Operation& operation, Word old_state, uint32_t time,
                     const VectorClock& clock);

@@ -12,6 +12,7 @@
 #include "runtime/host/scheduler/deadlines.h"
 #include "runtime/host/scheduler/first_calls.h"
 #include "runtime/host/scheduler/framework_phases.h"
+#include "runtime/host/scheduler/leak_check.h"
 #include "runtime/host/scheduler/spin_detector.h"
 #include "runtime/host/scheduler/step_limits.h"
 
@@ -24,6 +25,7 @@ struct ScheduleProgress {
   uint64_t queried_name_mask;        // As in Record.
   uint64_t batched_operation_count;  // See atomic_batches.h.
   uint64_t carried_access_count;     // Timed work before a reading that begins a step.
+  int64_t live_block_count;          // The heap blocks in use.
   uint32_t step_count;
   uint32_t first_creation_step;
   uint32_t last_atomic_change_step;
@@ -102,6 +104,7 @@ struct ScheduleState {
   HeapReuse heap_reuse{sync};
   FirstCalls first_calls{undo_log};
   FrameworkPhases framework_phases{sync, stacks};
+  LeakCheck leak_check{*this};
 
   ScheduleProgress progress{};
   uint64_t approached_limits = 0;  // A mask of runtime_api::Limit values.

@@ -112,6 +112,7 @@ class Scheduler {
   // The deviations that run_sequential_steps has found. They are children of the root.
   std::vector<SwitchPointSpan>& get_sequential_spans() { return sequential_spans_; }
   Detector& get_detector() { return state_.detector; }
+  LeakCheck& get_leak_check() { return state_.leak_check; }
   const Detector& get_detector() const { return state_.detector; }
   const ScheduleSettings& get_settings() const { return state_.settings; }
 

@@ -103,6 +103,9 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
     case Service::kOfferDelay:
       return time_.offer_timer_delay(static_cast<uint64_t>(request.value),
                                      state_.threads[thread].context);
+    case Service::kControlLeakCheck:
+      state_.leak_check.execute_command(thread);
+      return 0;
     case Service::kReportFailedCheck:
       time_.note_failed_check();
       return 0;

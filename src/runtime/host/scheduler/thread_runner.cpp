@@ -37,6 +37,7 @@ bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
         first_part.is_divisible ? join_parts(thread, first_part) : first_part;
     suspended.context = segment.context;
     suspended.request = segment.request;
+    state_.progress.live_block_count += segment.heap_activity.live_block_change;
     state_.heap_reuse.add_segment(thread,
                                   state_.framework_phases.filter_heap_activity(thread, segment));
     if (state_.is_detecting) {

@@ -29,9 +29,11 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   using ScheduleStatus = runtime_api::ScheduleStatus;
 
  public:
-  MemoizingRunner(const Context& start, uint64_t memory_budget_bytes, const Prefix& first_prefix)
+  MemoizingRunner(const Context& start, uint64_t memory_budget_bytes, const Prefix& first_prefix,
+                  std::span<const uint64_t> watched_addresses)
       : machine_(native_machine_, counters_, memory_budget_bytes) {
     scheduler_.get_detector().enable_memoization();
+    for (uint64_t address : watched_addresses) scheduler_.get_detector().watch_from_start(address);
     attach_helpers(scheduler_, discarded_output_);
     intercept_system_calls();
     start_watchdog(memory_budget_bytes);
@@ -51,6 +53,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     if (obstacle_ == nullptr && snapshot_prefix_.empty()) {
       initial_state_hash_ = hash_guest_state(scheduler_.get_thread(0).context);
     }
+    scheduler_.get_detector().end_native_watching();
+    scheduler_.get_leak_check().find_global_variables();
     machine_.take_snapshot(scheduler_.get_detector(), undo_log_);
     undo_log_.start_logging();
     if (monitor_marking == MonitorMarking::kOff) scheduler_.enable_fusion();
@@ -94,6 +98,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 
  private:
   static constexpr const char* kSuspectedFinding = "a possible data race or use after free";
+  static constexpr const char* kSuspectedLeak = "a possible leak or uninitialized read";
+  static constexpr size_t kMaxEarlyAddressCount = 8192;
 
   static constexpr uint64_t kMaxWatchedGranuleCount = kMebibyte / kGranuleSize;
 
@@ -105,6 +111,14 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 
   static void request_replay(const char* reason, ScheduleResult& result) {
     result = {{.status = ScheduleStatus::kNeedsReplay}, reason};
+  }
+
+  // `addresses` are from Detector::get_allocation_suspects.
+  static void request_replay_or_restart(std::vector<uint64_t> addresses, ScheduleResult& result) {
+    request_replay(addresses.empty() ? kSuspectedFinding : kSuspectedLeak, result);
+    if (addresses.size() <= kMaxEarlyAddressCount) {
+      result.missing_watched_addresses = std::move(addresses);
+    }
   }
 
   // Returns the first entry of `prefix` that follows the snapshot.
@@ -191,9 +205,12 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
       execute_schedule(0, prefix, request, result = {});
     }
     if (has_unwatched_suspects() && result.summary.status != ScheduleStatus::kNeedsReplay) {
-      if (!watch_suspects()) return request_replay(kSuspectedFinding, result);
+      std::vector<uint64_t> addresses = scheduler_.get_detector().get_allocation_suspects();
+      if (!watch_suspects()) return request_replay_or_restart(std::move(addresses), result);
       execute_schedule(0, prefix, request, result = {});
-      if (has_unwatched_suspects()) request_replay(kSuspectedFinding, result);
+      if (has_unwatched_suspects()) {
+        request_replay_or_restart(scheduler_.get_detector().get_allocation_suspects(), result);
+      }
     }
     if (result.summary.status != ScheduleStatus::kExecuted) return;
     machine_.offer_tape();
@@ -302,10 +319,11 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 
 }  // namespace
 
-std::unique_ptr<ScheduleRunner> create_memoizing_runner(const Context& start,
-                                                        uint64_t memory_budget_bytes,
-                                                        const Prefix& first_prefix) {
-  return std::make_unique<MemoizingRunner>(start, memory_budget_bytes, first_prefix);
+std::unique_ptr<ScheduleRunner> create_memoizing_runner(
+    const Context& start, uint64_t memory_budget_bytes, const Prefix& first_prefix,
+    std::span<const uint64_t> watched_addresses) {
+  return std::make_unique<MemoizingRunner>(start, memory_budget_bytes, first_prefix,
+                                           watched_addresses);
 }
 
 }  // namespace heddle::runtime

@@ -28,9 +28,9 @@ class ScheduleRunner {
 // `start` is the context in which the program starts.
 std::unique_ptr<ScheduleRunner> create_replay_runner(const Context& start);
 // The snapshot includes the deviations of `first_prefix` before the first thread creation.
-std::unique_ptr<ScheduleRunner> create_memoizing_runner(const Context& start,
-                                                        uint64_t memory_budget_bytes,
-                                                        const Prefix& first_prefix);
+std::unique_ptr<ScheduleRunner> create_memoizing_runner(
+    const Context& start, uint64_t memory_budget_bytes, const Prefix& first_prefix,
+    std::span<const uint64_t> watched_addresses);
 std::unique_ptr<ScheduleRunner> create_monitoring_replay_runner(const Context& start);
 // These two run one schedule only, in this process.
 std::unique_ptr<ScheduleRunner> create_native_runner(const Context& start);

@@ -74,7 +74,7 @@ class SessionServer {
         if (runner_) runner_->end_session();
         return;
       }
-      if (!runner_) runner_ = create_runner(request.prefixes.front());
+      if (!runner_) runner_ = create_runner(session, request.prefixes.front());
       run_batch(request, response);
       if (!runtime_api::send_message(kControlDescriptor, response)) exit_process(0);
     }
@@ -101,10 +101,12 @@ class SessionServer {
  private:
   static constexpr int kSessionEndExitCode = 123;
 
-  std::unique_ptr<ScheduleRunner> create_runner(const Prefix& first_prefix) const {
+  std::unique_ptr<ScheduleRunner> create_runner(const runtime_api::Session& session,
+                                                const Prefix& first_prefix) const {
     const runtime_api::Mode mode = configuration_.mode;
     if (runtime_api::is_memoizing_mode(mode)) {
-      return create_memoizing_runner(start_, configuration_.memory_budget_bytes, first_prefix);
+      return create_memoizing_runner(start_, configuration_.memory_budget_bytes, first_prefix,
+                                     session.watched_addresses);
     }
     if (mode == runtime_api::Mode::kMonitorReplay) return create_monitoring_replay_runner(start_);
     return mode == runtime_api::Mode::kDebug ? create_debug_runner(start_)

@@ -78,6 +78,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
   if (runtime_api::is_monitor_mode(configuration.mode)) {
     receive_monitored_code(configuration.mode);
     configuration.settings.race_check = true;
+    configuration.settings.leak_check = false;
   }
   configure_guest(configuration.settings, true);
   guest_configuration.has_race_rules = configuration.has_race_rules;

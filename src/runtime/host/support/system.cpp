@@ -48,6 +48,8 @@ extern "C" void* __wrap___cxa_allocate_exception(size_t /*size*/) {
   exit_with_error("the standard library has thrown an exception");
 }
 
+extern "C" void __wrap___cxa_free_exception(void* /*exception*/) {}
+
 void map_address_space() {
   map_region({HEDDLE_CONTROL_BLOCK, kTranslatorData.end});
   map_region(kCodeCache, PROT_READ | PROT_WRITE | PROT_EXEC);

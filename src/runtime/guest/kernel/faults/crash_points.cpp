@@ -63,7 +63,8 @@ void offer_crash_before_call(FaultSubject subject) {
 void offer_crash_at_exit(int exit_code) {
   heddle_call_host({.operation = OperationKind::kProcessExit}, 0, exit_code, kDeferredExit);
   offer_crashes(0, [](Message& text) -> Message& { return text.append_text("at exit"); });
-  heddle_call_host({.operation = OperationKind::kProcessExit, .is_silent = true}, 0, exit_code, 0);
+  heddle_call_host({.operation = OperationKind::kProcessExit, .is_silent = true}, 0, exit_code,
+                   get_guest_thread().exit_flags);
   __builtin_trap();
 }
 

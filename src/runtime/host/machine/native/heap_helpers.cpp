@@ -96,6 +96,7 @@ uint64_t count_allocation(BlockDescriptor descriptor, uint32_t site) {
     freed_blocks.start_segment();
   }
   ++activity.allocation_count;
+  if (descriptor.state == BlockDescriptor::kInUse) ++activity.live_block_change;
   activity.allocated_classes |= get_class_bit(descriptor);
   if (descriptor.was_shared) activity.reused_classes |= get_class_bit(descriptor);
   // A divided segment has lost the counts of its earlier parts.
@@ -146,6 +147,7 @@ uint64_t heddle_on_mark_freed_block(uint64_t pointer, BlockDescriptor descriptor
       !is_segment_divisible() && ((get_marks(pointer) & kAllocated) != 0 ||
                                   (get_marks(pointer + descriptor.size) & kFreed) != 0);
   HeapActivity& activity = get_control_block().heap_activity;
+  --activity.live_block_change;
   if (!is_new) {
     ++activity.free_count;
     activity.freed_classes |= get_class_bit(descriptor);

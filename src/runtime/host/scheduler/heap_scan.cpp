@@ -1,0 +1,92 @@
+#include "runtime/host/scheduler/heap_scan.h"
+
+#include <algorithm>
+
+namespace heddle::runtime {
+
+void HeapScan::visit_pointers(AddressRange range, auto visit) {
+  constexpr AddressRange kAllHeaps{kHeaps.begin, kHugePageHeaps.get_range().end};
+  std::array<uint64_t, kPageSize / sizeof(uint64_t)> words;
+  range.end &= -sizeof(uint64_t);
+  for (uint64_t begin = align_up(range.begin, sizeof(uint64_t)), end = 0; begin < range.end;
+       begin = end) {
+    end = std::min(range.end, align_up(begin + 1, kPageSize));
+    if (!kGuestMemory.contains(begin)) return;
+    if (machine_.get_protection(begin / kPageSize) > PageProtection::kReadOnly) continue;
+    machine_.load_memory({begin, end});
+    if (!heddle_copy_or_fail(words.data(), to_pointer(begin), end - begin)) continue;
+    for (uint64_t index = 0; index < (end - begin) / sizeof(uint64_t); ++index) {
+      if (kAllHeaps.contains(words[index]) &&
+          !visit(begin + index * sizeof(uint64_t), words[index]))
+        return;
+    }
+  }
+}
+
+// Returns whether `pointer` leads to a block that was not reached yet.
+bool HeapScan::mark_block(uint64_t pointer) {
+  const std::optional<HeapBlock> block = index_.find_block(pointer);
+  if (!block || !reached_blocks_.insert(block->bytes.begin).second) return false;
+  --missing_count_;
+  read_witness(block->descriptor_address);
+  pending_ranges_.push_back(block->bytes);
+  return true;
+}
+
+void HeapScan::scan_pending_ranges() {
+  while (!pending_ranges_.empty() && !has_reached_all_blocks()) {
+    const AddressRange range = pending_ranges_.back();
+    pending_ranges_.pop_back();
+    visit_pointers(range, [&](uint64_t address, uint64_t value) {
+      if (mark_block(value)) witnesses_.push_back({address, value});
+      return !has_reached_all_blocks();
+    });
+  }
+}
+
+void HeapScan::add_root_range(AddressRange range) {
+  pending_ranges_.push_back(range);
+  scan_pending_ranges();
+}
+
+void HeapScan::add_root_pointer(uint64_t pointer) {
+  if (!has_reached_all_blocks() && mark_block(pointer)) scan_pending_ranges();
+}
+
+uint64_t HeapScan::read_witness(uint64_t address) {
+  machine_.load_memory({address, address + sizeof(uint64_t)});
+  return witnesses_.emplace_back(WitnessWord{address, *to_pointer<uint64_t>(address)}).value;
+}
+
+std::vector<HeapBlock> HeapScan::list_unreached_blocks() {
+  std::vector<HeapBlock> blocks = index_.list_blocks();
+  std::erase_if(
+      blocks, [&](const HeapBlock& block) { return reached_blocks_.contains(block.bytes.begin); });
+  return blocks;
+}
+
+std::vector<HeapBlock> HeapScan::select_direct_leaks(const std::vector<HeapBlock>& blocks) {
+  tsl::robin_set<uint64_t, AddressHash> targets;
+  for (const HeapBlock& block : blocks) {
+    if (reached_blocks_.contains(block.bytes.begin)) continue;
+    visit_pointers(block.bytes, [&](uint64_t /*address*/, uint64_t value) {
+      const std::optional<HeapBlock> target = index_.find_block(value);
+      if (target && target->bytes != block.bytes) targets.insert(target->bytes.begin);
+      return true;
+    });
+  }
+  std::vector<HeapBlock> leaks;
+  for (const bool selects_cycles : {false, true}) {
+    for (const HeapBlock& block : blocks) {
+      const uint64_t pointer = block.bytes.begin;
+      if (reached_blocks_.contains(pointer) || (!selects_cycles && targets.contains(pointer)))
+        continue;
+      leaks.push_back(block);
+      mark_block(pointer);
+      scan_pending_ranges();
+    }
+  }
+  return leaks;
+}
+
+}  // namespace heddle::runtime

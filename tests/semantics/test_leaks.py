@@ -1,0 +1,104 @@
+"""Leaks and uninitialized reads, under both executors."""
+
+import re
+
+import pytest
+
+from support.compiler import compile_program, compile_text
+from support.executors import compare_executors, explore_with_both_executors
+from support.paths import PROGRAMS_DIRECTORY
+
+SOURCE = PROGRAMS_DIRECTORY / "fixtures/leak_scenarios.c"
+SCENARIOS = re.findall(r"SCENARIO\((?!function)(\w+)\)", SOURCE.read_text())
+
+
+def list_marked_lines(scenario):
+    lines = enumerate(SOURCE.read_text().splitlines(), start=1)
+    return {f"{SOURCE.name}:{number}" for number, line in lines if line.endswith(f": {scenario}")}
+
+
+def list_bugs(program):
+    return {(bug["kind"], bug["location"]) for bug in program["bugs"]}
+
+
+@pytest.mark.parametrize("arguments", [[], ["early"]], ids=["in_thread", "before_snapshot"])
+def test_exactly_the_marked_blocks_leak(client, tmp_path, arguments):
+    binary = compile_program(SOURCE)
+    entries = [
+        {"name": name, "command": [binary, name, *arguments], "bound": 1} for name in SCENARIOS
+    ]
+    comparison = compare_executors(client, tmp_path, entries)
+    for name in SCENARIOS:
+        comparison.check_program(name)
+        expected = {("memory_leak", line) for line in list_marked_lines(name)}
+        assert list_bugs(comparison.run.get_program(name)) == expected, name
+        causes = comparison.list_fallback_causes(name)
+        assert [cause for cause in causes if "possible" in cause] == [], name
+
+
+@pytest.mark.parametrize("setting", ["leak_check", "race_check"])
+def test_setting_turns_the_check_off(client, setting):
+    options = ["--no-" + setting.replace("_", "-"), "--bound", 0]
+    run = client.explore_program(compile_program(SOURCE), "drop_list", options=options)
+    assert (run.exit_code, run.get_program()["leak_check"]) == (0, False)
+
+
+@pytest.mark.parametrize(
+    ("rule", "bug_count"), [("leak:drop_blocks", 0), ("leak:strdup", 6), ("race:drop_blocks", 7)]
+)
+def test_suppression_matches_the_allocation(client, tmp_path, rule, bug_count):
+    (tmp_path / "rules").write_text(rule)
+    options = ["--suppressions", tmp_path / "rules", "--bound", 0]
+    run = client.explore_program(compile_program(SOURCE), "drop_blocks", options=options)
+    assert len(run.get_program()["bugs"]) == bug_count
+
+
+def test_witness_of_another_schedule_hides_no_leak(client, tmp_path):
+    """Each schedule ends with two blocks in use. A lost update makes one of them unreachable."""
+    binary = compile_text("""
+        #include "test_threads.h"
+        static void* _Atomic head;
+        static void push_node(void) {
+          void** node = malloc(sizeof *node);
+          *node = head;
+          head = node;
+        }
+        int main(void) { RUN_THREADS(push_node, push_node); }""")
+    run = explore_with_both_executors(client, tmp_path, {"command": [binary]})
+    outcomes = {(row.preemption_count > 0, row.outcome) for row in run.list_schedules()}
+    assert outcomes == {(False, "pass"), (True, "pass"), (True, "memory_leak")}
+
+
+@pytest.mark.parametrize(
+    ("initialization", "access", "is_bug"),
+    [
+        ("", "atomic_load(&node->count)", True),
+        ("", "atomic_fetch_add(&node->count, 1)", True),
+        ("node->count = 0", "atomic_load(&node->flag)", True),
+        ("node->count = 0", "atomic_load(&node->count)", False),
+        ("", "atomic_exchange(&node->count, 1)", False),
+        ("node->count = 0xbebebebe", "atomic_load(&node->count)", False),
+        ("memset(node, 0xbe, sizeof *node)", "atomic_load(&node->flag)", False),
+    ],
+)
+def test_atomic_read_of_unwritten_bytes(client, tmp_path, initialization, access, is_bug):
+    binary = compile_text(f"""
+        #include <string.h>
+        #include "test_threads.h"
+        static struct {{ atomic_uint count; atomic_uchar flag; }}* node;
+        static void create_node(void) {{ node = malloc(sizeof *node); {initialization}; }}
+        static void access_node(void) {{ (void){access}; }}
+        int main(int argument_count, char** arguments) {{
+          argument_count > 1 ? create_node() : join_thread(start_thread(create_node));
+          RUN_THREADS(access_node, access_node);
+          free(node);
+        }}""")
+    entries = [
+        {"name": name, "command": [binary, *arguments], "bound": 0}
+        for name, arguments in [("late", []), ("early", ["early"])]
+    ]
+    comparison = compare_executors(client, tmp_path, entries)
+    for name in ("late", "early"):
+        comparison.check_program(name)
+        expected = {("uninitialized_read", "program.c:6")} if is_bug else set()
+        assert list_bugs(comparison.run.get_program(name)) == expected
