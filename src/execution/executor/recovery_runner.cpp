@@ -152,7 +152,8 @@ std::vector<ScheduleResult> RecoveryRunner::run_batch(const BatchRequest& reques
     }
     first_start_indexes.push_back(first_request.prefixes.size() - 1);
   }
-  std::vector<ScheduleResult> first_results = run_first_starts(first_request);
+  std::vector<ScheduleResult> first_results =
+      find_or_run_first_starts(first_request, run_first_starts);
 
   const BatchRequest later_request{.trace_detail = request.trace_detail,
                                    .sample = request.sample,
@@ -176,6 +177,21 @@ std::vector<ScheduleResult> RecoveryRunner::run_batch(const BatchRequest& reques
         later_request,
         std::span(request.prefixes[index]).subspan(first_request.prefixes[first_index].size()),
         results.back());
+  }
+  return results;
+}
+
+// The schedules of one recovery run may take many batches.
+std::vector<ScheduleResult> RecoveryRunner::find_or_run_first_starts(
+    const BatchRequest& request, const BatchRunner& run_first_starts) {
+  if (!request.may_reuse_recovery || request.is_sampled()) return run_first_starts(request);
+  if (last_crash_ && last_crash_->prefix == request.prefixes.front() &&
+      last_crash_->trace_detail == request.trace_detail) {
+    return {last_crash_->result};
+  }
+  std::vector<ScheduleResult> results = run_first_starts(request);
+  if (has_ended_by_crash(results.back())) {
+    last_crash_ = {request.prefixes[results.size() - 1], request.trace_detail, results.back()};
   }
   return results;
 }

@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <tuple>
 
@@ -40,6 +41,14 @@ class RecoveryRunner {
   // The two words of the image's hash, the crash count, the trace detail and the prefix.
   using CacheKey = std::tuple<uint64_t, uint64_t, uint32_t, runtime_api::TraceDetail, Prefix>;
 
+  struct FirstStart {
+    Prefix prefix;
+    runtime_api::TraceDetail trace_detail;
+    runtime_api::ScheduleResult result;
+  };
+
+  std::vector<runtime_api::ScheduleResult> find_or_run_first_starts(
+      const runtime_api::BatchRequest& request, const BatchRunner& run_first_starts);
   // `result` is that of the first start, and `entries` are those of the later ones.
   void finish_schedule(const runtime_api::BatchRequest& request,
                        std::span<const PrefixEntry> entries, runtime_api::ScheduleResult& result);
@@ -50,6 +59,7 @@ class RecoveryRunner {
 
   const ScheduleSettings& settings_;
   TestProcess process_;
+  std::optional<FirstStart> last_crash_;
   std::map<CacheKey, runtime_api::ScheduleResult> cached_results_;
   size_t cached_bytes_ = 0;
 };

@@ -146,7 +146,8 @@ int check_direction(const OpenFile* file, int64_t offset, bool is_write) {
 }
 
 int64_t run_transfer(int descriptor, OpenFile& file, Transfer& transfer, bool is_write) {
-  transfer.is_standard_stream = descriptor <= STDERR_FILENO;
+  // For a file that is registered with io_uring, `descriptor` is an index of the ring.
+  transfer.is_standard_stream = descriptor <= STDERR_FILENO && find_file(descriptor) == &file;
   const auto continue_transfer = [&] {
     return is_write ? file.write_bytes(transfer) : file.read_bytes(transfer);
   };

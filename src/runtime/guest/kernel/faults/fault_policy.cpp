@@ -48,7 +48,7 @@ static_assert(std::size(kFaultPolicies) == static_cast<size_t>(FaultPoint::kData
 
 // Appends the path of `directory` and a slash, or nothing for the working directory.
 void append_directory(Message& message, const Inode& directory) {
-  if (&directory == file_system.working_directory) return;
+  if (&directory == process_files.working_directory) return;
   if (&directory != file_system.root) append_directory(message, *directory.parent);
   message.append_text(directory.text).append_text("/");
 }
@@ -80,7 +80,7 @@ Message& append_subject(Message& message, FaultSubject subject) {
   const Inode* directory = subject.name.empty() ? subject.inode->parent : subject.inode;
   if (directory == nullptr) return message.append_text("a file without a name");
   message.append_text("\"");
-  if (subject.name.empty() && subject.inode == file_system.working_directory) {
+  if (subject.name.empty() && subject.inode == process_files.working_directory) {
     return message.append_text(".\"");
   }
   append_directory(message, *directory);

@@ -173,7 +173,7 @@ ListedEntry describe_entry(const DirectoryEntry& entry) {
 std::optional<ListedEntry> find_entry_at_offset(Inode& directory, uint64_t offset) {
   if (offset == 0) return describe_entry({0, ".", &directory});
   if (offset == 1) return describe_entry({1, "..", directory.parent});
-  if (&directory == file_system.descriptor_directory) {
+  if (&directory == process_files.descriptor_directory) {
     const std::optional<DirectoryEntry> entry = find_next_descriptor_entry(offset);
     return entry ? std::optional(describe_entry(*entry)) : std::nullopt;
   }
@@ -221,12 +221,12 @@ int change_directory(int base, const char* path, int flags) {
   if (const int error = find_inode(base, path, flags, inode)) return error;
   if (!inode->is_directory()) return -ENOTDIR;
   if (!inode->permits_access(X_OK)) return -EACCES;
-  file_system.working_directory = inode;
+  process_files.working_directory = inode;
   return 0;
 }
 
 int64_t get_working_directory(char* buffer, uint64_t capacity) {
-  const Inode* directory = file_system.working_directory;
+  const Inode* directory = process_files.working_directory;
   if (directory->link_count == 0) return -ENOENT;
   const std::string_view path = format_absolute_path(*directory);
   if (path.empty()) return -ENAMETOOLONG;

@@ -181,7 +181,7 @@ std::string make_absolute_path(std::string_view path, size_t depth) {
 }
 
 void add_undeclared_paths(std::vector<std::string> paths, size_t depth) {
-  file_system.has_undeclared_standard_input =
+  process_files.has_undeclared_standard_input =
       std::erase(paths, runtime_api::kStandardInputPath) > 0;
   if (paths.empty()) return;
   size_t size_bytes = 0;
@@ -226,7 +226,7 @@ void add_input_tree(const runtime_api::InputTree& inputs) {
     depth = std::max(depth, remove_parent_references(path));
   }
   const std::string working_directory = make_absolute_path("", depth);
-  file_system.working_directory = &create_directories(working_directory);
+  process_files.working_directory = &create_directories(working_directory);
   add_inode(runtime_api::kWorkingDirectoryLink, S_IFLNK | 0777).text =
       duplicate_text(working_directory);
   uint32_t file_count_with_views = 0;
@@ -274,8 +274,9 @@ void add_system_files() {
 }
 
 void open_standard_streams() {
-  file_system.standard_input = create_object<Inode>(*create_directories("/dev").find_child("null"));
-  install_file(create_stored_file(*file_system.standard_input, O_RDWR), 0);
+  process_files.standard_input =
+      create_object<Inode>(*create_directories("/dev").find_child("null"));
+  install_file(create_stored_file(*process_files.standard_input, O_RDWR), 0);
   for (Device device : {Device::kOutput, Device::kErrorOutput}) {
     Inode* output = create_inode(S_IFIFO | 0600);
     output->device = device;
@@ -298,9 +299,9 @@ void create_initial_files(const runtime_api::InputTree& inputs) {
   root->is_system_directory = true;
   root->may_have_undeclared_entries = true;
   file_system.root = root;
-  file_system.umask = 022;
-  file_system.working_directory = &create_directories(kInputRoot);
-  file_system.descriptor_directory = &add_inode("/proc/self/fd", S_IFDIR | 0500);
+  process_files.umask = 022;
+  process_files.working_directory = &create_directories(kInputRoot);
+  process_files.descriptor_directory = &add_inode("/proc/self/fd", S_IFDIR | 0500);
   add_inode("/tmp", S_IFDIR | 01777);
   if (!has_modelled_files()) return;
 

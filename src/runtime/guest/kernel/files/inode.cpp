@@ -26,6 +26,7 @@ const DirectoryEntry* find_first_entry(const DirectoryEntry* entry, uint64_t has
 }  // namespace
 
 constinit FileSystem file_system{};
+constinit ProcessFiles process_files{};
 
 // A hash is also an offset in the directory. The offsets 0 and 1 are those of "." and "..".
 uint64_t hash_name(std::string_view name) {
@@ -35,7 +36,7 @@ uint64_t hash_name(std::string_view name) {
 Inode* create_inode(uint32_t mode) { return create_object<Inode>(mode); }
 
 Inode* create_file_inode(uint32_t mode) {
-  Inode* inode = create_inode(S_ISLNK(mode) ? mode : mode & ~file_system.umask);
+  Inode* inode = create_inode(S_ISLNK(mode) ? mode : mode & ~process_files.umask);
   inode->update_times();
   inode->access_time = inode->change_time;
   return inode;

@@ -114,17 +114,23 @@ struct UndeclaredEntry {
   uint64_t type;  // S_IFDIR or S_IFREG.
 };
 
+// The kernel's part of the files, which outlasts a process.
 struct alignas(kPageSize) FileSystem {
   Inode* root;
-  Inode* working_directory;
-  Inode* descriptor_directory;  // /proc/self/fd
-  Inode* standard_input;
   std::span<const UndeclaredEntry> undeclared_entries;  // Sorted by key.
-  bool has_undeclared_standard_input;
-  uint32_t umask;
   uint64_t initial_inodes_end;  // Those below this address are the same in every start.
 };
 
+// The part that belongs to the process, like its table of descriptors.
+struct alignas(kPageSize) ProcessFiles {
+  Inode* working_directory;
+  Inode* descriptor_directory;  // /proc/self/fd
+  Inode* standard_input;
+  bool has_undeclared_standard_input;
+  uint32_t umask;
+};
+
 extern FileSystem file_system;
+extern ProcessFiles process_files;
 
 }  // namespace heddle::runtime

@@ -43,7 +43,7 @@ int read_status(int base, const char* path, int flags, struct stat& status) {
   status.st_nlink = inode->link_count;
   if (inode->is_directory()) {
     if (inode->link_count != 0) status.st_nlink = 2 + inode->subdirectory_count;
-    status.st_size = inode == file_system.descriptor_directory ? 0 : kPageSize;
+    status.st_size = inode == process_files.descriptor_directory ? 0 : kPageSize;
   } else {
     if (!inode->is_regular() && !inode->is_link() && inode->link_count == 0) status.st_nlink = 1;
     status.st_size = inode->is_link() ? inode->text.size() : inode->content.get_size();
@@ -208,8 +208,9 @@ constexpr ModelledCall kMetadataTable[] = {
                   return change_owner(descriptor, nullptr, user, group, AT_EMPTY_PATH);
                 }),
     HEDDLE_CALL(utimensat, kRelativePath, change_times),
-    HEDDLE_CALL(umask, kFileSystem,
-                [](uint32_t mask) { return std::exchange(file_system.umask, mask & ACCESSPERMS); }),
+    HEDDLE_CALL(
+        umask, kFileSystem,
+        [](uint32_t mask) { return std::exchange(process_files.umask, mask & ACCESSPERMS); }),
 };
 
 }  // namespace

@@ -33,7 +33,7 @@ bool is_time_zone_rule(std::string_view path) {
 bool is_optional_kernel_file(const Inode& directory, std::string_view path) {
   const Inode* top = &directory;
   for (; top->parent != file_system.root; top = top->parent) {
-    if (top == file_system.descriptor_directory) return false;
+    if (top == process_files.descriptor_directory) return false;
   }
   if (top == file_system.root || (top->text != "sys" && top->text != "proc" && top->text != "dev"))
     return false;
@@ -102,10 +102,10 @@ const UndeclaredEntry* find_next_undeclared_entry(const Inode& directory, uint64
 }
 
 void check_standard_input(const Inode& inode) {
-  if (&inode != file_system.standard_input) return;
+  if (&inode != process_files.standard_input) return;
   call_service(Service::kReportPathQuery, nullptr,
                runtime_api::get_name_mask(runtime_api::kStandardInputPath));
-  if (!file_system.has_undeclared_standard_input) return;
+  if (!process_files.has_undeclared_standard_input) return;
   refuse_feature(
       "using a redirected standard input (read the data from an input file, or redirect it from "
       "/dev/null)");

@@ -24,7 +24,7 @@ Inode* find_component(Inode& directory, std::string_view name, bool follows_link
   if (name == ".") return &directory;
   if (name == "..") return directory.parent;
   Inode* child = directory.find_child(name);
-  if (child != nullptr || &directory != file_system.descriptor_directory) return child;
+  if (child != nullptr || &directory != process_files.descriptor_directory) return child;
   return find_descriptor_inode(name, follows_link);
 }
 
@@ -85,7 +85,7 @@ int walk_path(Inode* directory, std::string_view path, LastComponent mode, PathW
 }
 
 Inode* find_base_inode(int base) {
-  if (base == AT_FDCWD) return file_system.working_directory;
+  if (base == AT_FDCWD) return process_files.working_directory;
   check_descriptor_use(base);
   const OpenFile* file = find_file_or_path(base);
   return file != nullptr ? file->inode : nullptr;
