@@ -20,6 +20,7 @@ ADDRESS_PROGRAM = """
 #include <exception>
 #include "test_threads.h"
 
+extern "C" int __lsan_is_turned_off() { return 1; }
 static const void* sink;
 static void publish_value(const void* value) { __atomic_store_n(&sink, value, __ATOMIC_SEQ_CST); }
 static void publish_text(const char* text) {

@@ -68,11 +68,11 @@ def test_missing_shared_library(client, tmp_path):
         (("--file", "/absolute.bin"), "does not exist"),
         (("--file", "/=."), "would replace a part of the sandbox"),
         (("--env", "LD_PRELOAD=libother.so"), "LD_PRELOAD"),
-        (("--suppressions", "rules.txt"), 'rules.txt:2: "leak:main" is not a suppression rule'),
+        (("--suppressions", "rules.txt"), 'rules.txt:2: "memory:main" is not a suppression rule'),
     ],
 )
 def test_invalid_program_options(client, tmp_path, counter_program, options, cause):
-    (tmp_path / "rules.txt").write_text("race:main\nleak:main\n")
+    (tmp_path / "rules.txt").write_text("race:main\nmemory:main\n")
     assert cause in get_load_error(client, *options, "--", counter_program, cwd=tmp_path)
 
 

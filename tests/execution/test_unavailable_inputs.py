@@ -24,7 +24,8 @@ static int read_first_match(const char* pattern) {
 }
 static int find_subdirectory(void) {
   struct stat status;
-  DIR* directory = opendir(".");
+  static DIR* volatile directory;
+  directory = opendir(".");
   for (struct dirent* entry; (entry = readdir(directory)) != NULL;) {
     if (strcmp(entry->d_name, "cases") == 0) return lstat(entry->d_name, &status) == 0;
   }
@@ -102,6 +103,7 @@ def test_listed_undeclared_file_can_be_removed(client, tmp_path):
         int main(void) {
           glob_t matches;
           if (glob("*.log", 0, NULL, &matches) != 0 || unlink(matches.gl_pathv[0]) != 0) return 1;
+          globfree(&matches);
           return glob("*.log", 0, NULL, &matches) != GLOB_NOMATCH;
         }""")
     client.run_command("run", "--", binary, cwd=tmp_path, exit_codes=(0,))

@@ -220,9 +220,8 @@ def test_rule_hides_no_heap_corruption(client, tmp_path, statement, expected_kin
         void free_block(void) {{ int* old_block = block; block = 0; free(old_block); }}
         int main(void) {{ block = calloc(1, 4); RUN_THREADS(use_block, free_block); }}"""
     (tmp_path / "rules").write_text("race:_block$")
-    run = client.explore_program(
-        compile_text(source), options=["--suppressions", tmp_path / "rules"]
-    )
+    options = ["--suppressions", tmp_path / "rules", "--no-leak-check"]
+    run = client.explore_program(compile_text(source), options=options)
     assert [bug["kind"] for bug in run.get_program()["bugs"]] == expected_kinds
 
 
@@ -254,6 +253,7 @@ def test_bit_field_store_preserves_other_members(client, compiler, level):
           object->flag = 1, object->wide = -77, object = pointer; \\
           assert(object->before == 1 && object->low == 5 && object->wide == -77); \\
           assert(object->flag && object->after == 2); \\
+          free((void*)object); \\
         }
         struct Plain FIELDS;
         struct __attribute__((packed)) Packed FIELDS;

@@ -179,7 +179,8 @@ int main(void) { RUN_THREADS(push_value, push_value); }
 def test_exactly_the_invalid_indexes_are_reported(client, tmp_path, compiler, level, file_name):
     source = C_SOURCE if file_name.endswith(".c") else CPP_SOURCE
     binary = compile_text(source, file_name, compiler=compiler, flags=[level, "-Wall", "-Werror"])
-    run = explore_with_both_executors(client, tmp_path, {"command": [binary], "bound": 0})
+    entry = {"command": [binary], "bound": 0, "leak_check": False}
+    run = explore_with_both_executors(client, tmp_path, entry)
     check_finding_lines(run, source, "buffer_overflow")
 
 

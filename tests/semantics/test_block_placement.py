@@ -20,7 +20,7 @@ HEADER = """
 
 
 def list_exit_codes(client, directory, source, **settings):
-    entry = {"command": [compile_text(HEADER + source)], "bound": 1} | settings
+    entry = {"command": [compile_text(HEADER + source)], "bound": 1, "leak_check": False} | settings
     run = explore_with_both_executors(client, directory, entry)
     assert run.report["status"] == "complete"
     return collect_exit_codes(run.list_records())
@@ -170,6 +170,7 @@ def test_underflow_of_the_first_block_of_a_size_is_reported(client):
     source = """int main(void) {
         volatile char* volatile block = malloc(7000);
         block[-1];
+        free((void*)block);
       }"""
     program = client.explore_program(compile_text(HEADER + source)).get_program()
     assert [bug["kind"] for bug in program["bugs"]] == ["buffer_overflow"]

@@ -16,10 +16,12 @@ def test_first_realloc_of_a_block_moves_it_after_many_other_moves(client):
     source = """int main(void) {
         char* volatile block = malloc(1 << 20);
         for (int index = 0; index < 8; ++index) block = realloc(block, 1 << 20);
-        block = malloc(1000);
-        volatile char* stale_pointer = block;
-        block = realloc(block, 1008);
+        static char* volatile small_block;
+        small_block = malloc(1000);
+        volatile char* stale_pointer = small_block;
+        small_block = realloc(small_block, 1008);
         *stale_pointer = 1;
+        free(block);
       }"""
     assert list_bug_kinds(client, source) == ["use_after_free"]
 
@@ -105,6 +107,7 @@ def test_aba_after_reclaiming_many_single_blocks(client):
         fill_cache(1);
         __atomic_store_n(&head, cache[0], __ATOMIC_SEQ_CST);
       }
+      int __lsan_is_turned_off(void) { return 1; }
       static void compare_head(void) {
         if (__atomic_load_n(&version, __ATOMIC_SEQ_CST) == 0) return;
         assert(__atomic_load_n(&head, __ATOMIC_SEQ_CST) != nodes[39]);

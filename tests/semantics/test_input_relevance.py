@@ -42,6 +42,7 @@ def test_checksum_reductions_change_no_record(client, tmp_path, compiler):
     names = {scenario: "{}_{}".format(*scenario) for scenario in CHECKSUM_SCENARIOS}
     entries = [
         {"name": name, "command": [binary, *scenario], "bound": 1, "max_step_accesses": 10**6}
+        | {"leak_check": False}
         for scenario, name in names.items()
     ]
     comparison = compare_executors(client, tmp_path, entries)

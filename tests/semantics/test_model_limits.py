@@ -46,6 +46,7 @@ def test_stale_pointer_after_many_reallocations(client):
         volatile char* stale_pointer = block;
         block = realloc(block, 1 << 20);
         *stale_pointer = 1;
+        free(block);
       }"""
     assert explore_source(client, source).exit_code == 1
 

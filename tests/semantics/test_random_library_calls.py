@@ -20,6 +20,7 @@ def test_memoized_records_equal_replayed_records(client, tmp_path, batch_index):
     )
     programs = [
         {"name": f"seed_{seed}", "command": [binary], "env": {"SEED": str(seed)}, "bound": 1}
+        | {"leak_check": False}
         for seed in list_batch_seeds(batch_index, BATCH_SIZE)
     ]
     comparison = compare_executors(client, tmp_path, programs)

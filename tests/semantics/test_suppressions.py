@@ -70,6 +70,7 @@ def test_rule_hides_only_races_in_frames_of_the_program(client, tmp_path, rules,
           pthread_create(&worker, 0, run_worker, log);
           append_entry(log, 0);
           pthread_join(worker, 0);
+          free(log);
         }""")
     (tmp_path / "rules").write_text(rules)
     run = client.explore_program(binary, options=["--suppressions", tmp_path / "rules"])

@@ -154,7 +154,7 @@ TEST(SuppressionTest, ParsesCommentsAndWindowsText) {
   const std::vector<std::string> expected = {"mutex:lock", "race:get size"};
   EXPECT_EQ(parse_suppressions("\xef\xbb\xbf# known\r\n\r\n  race:get size \r\nmutex:lock", "file"),
             expected);
-  EXPECT_THROW(parse_suppressions("leak:allocate", "file"), Error);
+  EXPECT_THROW(parse_suppressions("memory:allocate", "file"), Error);
   EXPECT_THROW(parse_suppressions("race:", "file"), Error);
 }
 

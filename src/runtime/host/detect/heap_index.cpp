@@ -49,7 +49,7 @@ const std::vector<HeapBlock>& HeapIndex::list_appended_blocks(const ThreadRegion
   };
   for (uint64_t position = begin; position < end;) {
     uint64_t block = align_up(position + kBlockHeaderSize, kBlockHeaderSize);
-    // A large block starts at the next page.
+    // A block of a page or more starts at the next page.
     if (!is_created(read_descriptor(block))) block = align_up(block, kPageSize);
     const BlockDescriptor descriptor = read_descriptor(block);
     if (!is_created(descriptor)) break;  // An overflow has destroyed it.

@@ -64,6 +64,7 @@ void LeakCheck::execute_command(ThreadId thread) {
 }
 
 void LeakCheck::check_heap(uint32_t finished_thread) {
+  if (!state_.is_detecting) return;
   Machine& machine = state_.sync.machine;
   const uint64_t key = hash_roots(finished_thread);
   std::optional<HeapScan> scan;

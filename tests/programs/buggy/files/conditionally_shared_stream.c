@@ -2,6 +2,7 @@
 // outcomes: pass assertion
 // minimum_preemptions: 1
 // bound: 1
+// settings: leak_check = false
 #include <stdio.h>
 #include <string.h>
 

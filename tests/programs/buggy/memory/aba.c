@@ -1,6 +1,7 @@
 // The allocator reuses an address, so a compare-exchange accepts a different block.
 // outcomes: pass assertion
 // minimum_preemptions: 1
+// settings: leak_check = false
 #include "test_threads.h"
 
 static void* _Atomic head;

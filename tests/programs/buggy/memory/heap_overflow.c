@@ -2,6 +2,7 @@
 // outcomes: buffer_overflow
 // bound: 0
 // schedule_counts: 1
+// settings: leak_check = false
 #include <string.h>
 
 #include "test_threads.h"

@@ -1,6 +1,7 @@
 // The zeros of calloc and a realloc in place are writes to the whole block.
 // outcomes: data_race pass
 // bound: 0
+// settings: leak_check = false
 #include <stdint.h>
 
 #include "test_threads.h"

@@ -7,6 +7,8 @@
 
 #include "test_library_accesses.h"
 
+int __lsan_is_turned_off(void) { return 1; }
+
 static void call_library(void) {
   char text[64];
   wchar_t wide_text[64];

@@ -1,6 +1,7 @@
 // A read races with realloc even if the block does not move.
 // outcomes: data_race
 // bound: 0
+// settings: leak_check = false
 #include "test_threads.h"
 
 char* block;

@@ -1,4 +1,5 @@
 // realpath and getcwd return usable paths that do not depend on the worker.
+// settings: leak_check = false
 #include <string.h>
 #include <sys/stat.h>
 #include <unistd.h>

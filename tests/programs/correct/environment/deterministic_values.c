@@ -1,4 +1,5 @@
 // Addresses, clocks, IDs and random bytes enter the fingerprint, which is equal in all runs.
+// settings: leak_check = false
 #include <sched.h>
 #include <stdio.h>
 #include <sys/random.h>

@@ -1,5 +1,6 @@
 // The order of two writes is recorded only in a stdio buffer.
 // results: 12 21
+// settings: leak_check = false
 #include <stdio.h>
 
 #include "test_result.h"

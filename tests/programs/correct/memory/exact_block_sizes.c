@@ -1,6 +1,7 @@
 // All requested bytes are accessible after any sequence of reuse, growth and shrinking.
 // bound: 0
 // schedule_counts: 3
+// settings: leak_check = false
 #include <malloc.h>
 #include <string.h>
 

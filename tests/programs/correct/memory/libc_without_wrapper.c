@@ -2,6 +2,7 @@
 // has no races, and neither have the bytes that a vectorized search reads past a string.
 // bound: 1
 // flags: -lm
+// settings: leak_check = false
 #include <arpa/inet.h>
 #include <fnmatch.h>
 #include <libgen.h>

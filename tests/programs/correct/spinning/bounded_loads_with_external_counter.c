@@ -1,5 +1,6 @@
 // A loop of loads whose counter is on the heap, in a caller's frame or in libc is not a hang.
 // schedule_counts: 1 0 0
+// settings: leak_check = false
 #include "test_threads.h"
 
 static atomic_bool is_ready;

@@ -1,5 +1,6 @@
 // A program that announces its fibers to ThreadSanitizer links, and its fibers do not race.
 // schedule_counts: 3 5 7
+// settings: leak_check = false
 #include <sanitizer/common_interface_defs.h>
 #include <sanitizer/tsan_interface.h>
 #include <ucontext.h>
