@@ -1,12 +1,11 @@
 """Faults in the commands around `run`: invalid settings, replay, sample, export and gdb."""
 
-import subprocess
-
 import pytest
 
+from cli.test_export import run_exported_command
 from debugging.test_gdb import run_gdb_commands
 from support.client import run_heddle, write_suite
-from support.paths import BINARY_DIRECTORY, BUILD_DIRECTORY, SOURCE_DIRECTORY
+from support.paths import BUILD_DIRECTORY, SOURCE_DIRECTORY
 
 LOG = BUILD_DIRECTORY / "examples/group_commit_log"
 POWER_LOSS = ["--faults", "power_loss", "--recovery-argument=--recover"]
@@ -58,12 +57,7 @@ def test_stored_program_keeps_its_settings(client, tmp_path):
     assert 'it loses the creation of "log" (thread 0 at group_commit_log.cpp:' in trace
     assert "check_acknowledged_values" in trace
 
-    export = client.run_command("export", run.run_id, tmp_path / "export", exit_codes=(0,)).stdout
-    command = next(line for line in export.splitlines() if "heddle run" in line)
-    result = subprocess.run(
-        ["bash", "-c", command], env={"PATH": f"{BINARY_DIRECTORY}:/usr/bin"}, capture_output=True
-    )
-    assert f"{program['schedule_count']} schedules, 1 bug".encode() in result.stdout
+    assert run_exported_command(run, tmp_path / "export") == run.exit_code == 1
 
 
 def test_sample_injects_and_shrinks_faults(client):
