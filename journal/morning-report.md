@@ -78,3 +78,22 @@ The slowest text `status` of the 100,000 took 2.9 s, right after the submission.
 
 After that table, `JsonObject` replaced the library's constructor for the two large objects of a program. With 20,000 programs, `status --format json` went from 0.76 and 0.94 s of user time
 to 0.35 to 0.41 s (alternating runs, equal output).
+
+With that, at commit 0cda4ace, one run of the script with 100,000 programs gave these medians of three:
+
+| | 32 quiet cores of an AMD EPYC VM | 3 shared cores |
+|---|---|---|
+| `status`, running: text, JSON | 0.71, 1.02 s | 1.06, 2.18 s |
+| `status`, sealed: text, JSON | 0.89, 1.20 s | 1.03, 1.78 s |
+| The slowest `status` | 1.62 s | 2.20 s |
+| `report`: text, JSON, JUnit, HTML | 1.16, 1.26, 1.35, 1.22 s | 1.25, 1.88, 1.72, 1.31 s |
+| `diff`: text, JSON | 1.54, 1.40 s | 1.58, 1.81 s |
+| The dashboard's view | 0.79 s | 0.71 s |
+
+These programs have no bugs. What remains is loading the list of programs and the result, one after the other, for every command.
+
+## nng and LevelDB
+
+`heddle run --ctest BUILD_DIRECTORY --deadline 150s` ran each on three cores: 833 and 221 programs. With `--cpu-count 2`, which the first summary had suggested, nng had 11 distinct bugs.
+Nine had the location "FAILED: # of # unit tests has failed", since Acutest's line for a failed condition need not have the word "check". That line is now recognized.
+Most of those in a rerun of ten cases needed a late clock reading, so the summary now names `--max-stall`; with 1 ms, 1 of their 6 bugs remained.
