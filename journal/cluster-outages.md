@@ -38,3 +38,30 @@ directory need no block or inode, and work on a full disk. A timeout on a worker
 Two unmarked foreign directories confirmed each other, and empty peers were no evidence. The missing fact was whether a peer has ever caught up in this cluster,
 since it then knows every earlier run. That is now a second mark file. Storing the cluster ID in the store would not have helped, because the directories in question predate it.
 With no such peer and no results, a foreign directory still equals a restored backup byte for byte.
+
+## All workers reconnect at once
+
+Handshakes run on gRPC's polling threads, and share them equally. Past a certain number, each takes longer than the caller's 8 s, and all the work is lost. gRPC 1.51 does not say when a handshake ends.
+Counting the calls of a certificate verifier would tell, but peers that never get that far would then use up the limit. `AcceptPacer` counts the recent connections with unread bytes instead, and the others wait in the kernel's backlog.
+
+A scaled model had 1,200 TLS clients with an 8 s timeout, and a storage node that ran for 8 ms of every 100. Both builds ran once, at the same time:
+
+| | Connected | Attempts | The node's CPU time |
+|---|---|---|---|
+| Before | 253 after 60 s | 7,138 | 9.2 s |
+| With pacing | all after 21.5 s | 2,130 | 3.0 s |
+
+A new client still waits in that backlog with the workers.
+
+## Spools that drain, and packet loss
+
+I changed nothing for these, since I could not make today's code fail. Repair already has its own write queue, and a slow leader yields.
+
+| Experiment | Slowest `status` | Slowest short run |
+|---|---|---|
+| Simulation, a model of TCP with 20% loss at the leader; 20 workers, 4 seeds | 0.5 s | 8.6 s |
+| Simulation, all storage down for 20 s, then slowed to about 1.3 times the offered writes | 0.2 s | 3.6 s |
+| Processes on 3 overloaded CPUs, 51 MiB in the spools of 100 synthetic workers, drained in 7 s | 2.0 s | 8.5 s |
+
+None has the night's backlog, so they do not show that its failure is gone. `bench/outage_latency.py` is meant for that, and needs about 32 idle cores. On three CPUs its workers were the bottleneck,
+and a short run took over 30 s even before the outage.
