@@ -60,6 +60,7 @@ void VersionedMemory::copy_content(uint64_t page) {
   const Region& region = regions_[get_region(page_number)];
   const std::span<const LoggedImage> log = *region.log;
   size_t index = page.log_size;
+  __builtin_prefetch(page.last_copy);
   if (index != 0 && (index > log.size() || log[index - 1].version != page.version)) {
     index = undo_outdated_copies(page_number, log);
   }
@@ -99,6 +100,7 @@ size_t VersionedMemory::undo_outdated_copies(uint64_t page_number,
 void VersionedMemory::undo_copies(uint64_t page_number, uint32_t kept_count) {
   for (Page& page = get_page(page_number); page.copy_count > kept_count; --page.copy_count) {
     CopyRecord* record = page.last_copy;
+    __builtin_prefetch(record->previous);
     if (record->saved_lines == 0) {
       page.defer_content(record->old_content);
     } else {
@@ -149,6 +151,8 @@ void VersionedMemory::push_copy_record(Page& page, const LoggedImage& logged,
   CopyRecord* record = free_copy_records_[capacity_log];
   if (record != nullptr) {
     free_copy_records_[capacity_log] = record->previous;
+    // Its link is the only load that the next copy of this size would wait for.
+    __builtin_prefetch(record->previous, 1);
   } else {
     record = to_pointer<CopyRecord>(copy_records_.end);
     copy_records_.end += sizeof(CopyRecord) + (kLineSize << capacity_log);
