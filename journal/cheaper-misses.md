@@ -38,4 +38,6 @@ What remains is flat, and waits for memory: no function has more than 4%. The ma
 | `generate_keys` misses for a leftover in `rbp`, which `malloc` saves | 2 to 5% of `lease_table_1` and `_2` | Both executors would have to clear it, and the analysis would need the landing pads of exceptions. |
 | One undo record for a run of images | Walking and allocating the records is a third of `prepare_page` and `update_page`, which have 5 to 12% | A run could no longer be kept in part. Contiguous records would gain about 2 to 4%. |
 | Huge pages from 12 touched pages on, instead of 96 | Tried: the misses of `crdt_merge` and `shard_rebalancing` took 0.84 to 1.4 times as long to run | No gain beyond the noise. |
+| Prefetching for `update_page` | The next free and the previous record: 14.2% to 12.7% of `shard_rebalancing`, and 14.9% to 12.8% of `chain_replication`; kept | Images in batches of eight gained only another point. |
+| A shorter address computation for scopes | Tried: no gain in `lease_table_3` and `_4` | GCC made it no shorter. |
 | A smaller shadow | In `shard_rebalancing`, the collector and `memcmp` spend 9% on loads of the shadow, apart from translated code | It changes every producer and consumer of marks. It is the next structural step for the replication tests, whose misses mostly have new access sets. |
