@@ -38,3 +38,16 @@ That was not the whole cause: in a complete run `ordered_index` still costs 32 c
 **What it cannot help.** `lease_table_1` executes 60% of its work in one process. Its final verification is one
 segment over four shards, and nearly every schedule changes one of them. That needs reuse within a segment. The
 returns of `memcpy`, `malloc` and `free` would be natural cut points, since the scratch registers are zero there.
+
+## Only for subtrees that do not fit
+
+Running ahead started at a process's first eviction, which says nothing about the size of a subtree. Pairs of concurrent `predict_suite` runs on a loaded machine, once each, in core-ms per schedule:
+
+| Program | Schedules per window | From the first eviction on | Never |
+|---|---|---|---|
+| `lease_table_1` | 48 | 11.4 | 8.4 |
+| `lease_table_2` | 96 | 7.9 | 5.8 |
+| `lease_table_1` | 3,600 | 11.4 | 11.8 |
+
+The misses per schedule were equal within 4% in each pair. It now runs only while recent subtrees have had as many misses as lie between two evictions.
+A window of the [night's benchmark](night-benchmark.md) is a small subtree, so it no longer runs ahead there. Most subtrees of `lease_table_1` in a real night still do, and gain nothing from this rule.

@@ -56,6 +56,27 @@ class RunAheadTest : public testing::Test {
       [this](const Prefix& prefix, auto& result) { return try_schedule(prefix, result); }};
 };
 
+TEST(SubtreeSizeMonitorTest, OnlySubtreesThatSpanAnEvictionIntervalExceedTheCache) {
+  constexpr uint64_t kSchedulesPerEviction = 100;
+  SubtreeSizeMonitor monitor;
+  uint64_t total_count = 0;
+  uint32_t first_step = 1000;
+  const auto explore_subtrees = [&](int subtree_count, uint32_t child_count) {
+    for (; subtree_count != 0; --subtree_count, --first_step) {
+      for (uint32_t child = 0; child < child_count; ++child) {
+        ++total_count;
+        monitor.note_schedule({{first_step, 1}, {2000 + child, 0}}, 1000 * total_count,
+                              total_count / kSchedulesPerEviction);
+      }
+    }
+    return monitor.exceeds_cache();
+  };
+  EXPECT_FALSE(explore_subtrees(10, 60));
+  EXPECT_TRUE(explore_subtrees(1, 200));
+  EXPECT_TRUE(explore_subtrees(12, 1));
+  EXPECT_FALSE(explore_subtrees(30, 10));
+}
+
 TEST_F(RunAheadTest, SubtreesWithTheSameOrdersRunEachOrderOnce) {
   EXPECT_EQ(explore_subtree({20, 1}), kChildCount);
   EXPECT_EQ(explore_subtree({20, 2}), kChildCount);

@@ -72,8 +72,10 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
       ++counters_[runtime_api::kRunAheadUseCount];
     } else {
       compute_result(prefix, request, result);
-      // Until the first eviction, the order of the schedules costs nothing.
-      if (counters_[runtime_api::kEvictionCount] != 0) {
+      subtree_sizes_.note_schedule(prefix, machine_.get_miss_tick_count(),
+                                   counters_[runtime_api::kEvictionCount]);
+      // While the subtrees fit into the cache, the order of the schedules costs nothing.
+      if (subtree_sizes_.exceeds_cache()) {
         run_ahead_.advance_partners(prefix, result.summary,
                                     machine_.get_miss_tick_count() - miss_tick_count,
                                     scheduler_.get_sync_state().thread_count);
@@ -314,6 +316,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   uint32_t last_checkpoint_step_ = 0;    // The current schedule takes no later checkpoint.
   uint32_t last_executed_step_ = 0;      // The later checkpoints are from predictions.
   Prefix previous_prefix_;
+  SubtreeSizeMonitor subtree_sizes_;
   RunAhead run_ahead_{std::bind_front(&MemoizingRunner::try_cheap_schedule, this)};
 };
 

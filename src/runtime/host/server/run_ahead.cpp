@@ -26,6 +26,22 @@ constexpr uint64_t kMaxFailuresPerSuccess = 8;
 
 }  // namespace
 
+void SubtreeSizeMonitor::note_schedule(const Prefix& prefix, uint64_t miss_tick_count,
+                                       uint64_t eviction_count) {
+  if (prefix.size() >= 2 &&
+      !std::ranges::equal(std::span(prefix).first(prefix.size() - 1), parent_)) {
+    parent_.assign(prefix.begin(), prefix.end() - 1);
+    subtree_start_ticks_ = last_schedule_ticks_;
+    // The subtrees that were run ahead have few misses, and must not end the running ahead.
+    max_tick_count_ -= max_tick_count_ / (2 * kMaxPartnerCount);
+  }
+  last_schedule_ticks_ = miss_tick_count;
+  max_tick_count_ = std::max(max_tick_count_, miss_tick_count - subtree_start_ticks_);
+  if (std::exchange(eviction_count_, eviction_count) != eviction_count) {
+    interval_tick_count_ = miss_tick_count - std::exchange(last_eviction_ticks_, miss_tick_count);
+  }
+}
+
 bool RunAhead::take_result(const Prefix& prefix, runtime_api::ScheduleResult& result) {
   const auto stored = encoded_results_.extract(prefix);
   if (stored.empty()) return false;

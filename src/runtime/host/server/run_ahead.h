@@ -17,6 +17,28 @@
 
 namespace heddle::runtime {
 
+// Tells whether the segments of a subtree are evicted before the next subtree needs them. The cost
+// of misses stands for the size of their segments.
+class SubtreeSizeMonitor {
+ public:
+  // Call after each schedule that has run. `miss_tick_count` is the cost of all misses so far.
+  void note_schedule(const Prefix& prefix, uint64_t miss_tick_count, uint64_t eviction_count);
+  // An eviction drops half of the cache, so one interval between two of them survives.
+  bool exceeds_cache() const {
+    return interval_tick_count_ != 0 && max_tick_count_ >= interval_tick_count_;
+  }
+
+ private:
+  Prefix parent_;
+  uint64_t eviction_count_ = 0;
+  // Values of `miss_tick_count`.
+  uint64_t last_schedule_ticks_ = 0;
+  uint64_t subtree_start_ticks_ = 0;
+  uint64_t last_eviction_ticks_ = 0;
+  uint64_t interval_tick_count_ = 0;
+  uint64_t max_tick_count_ = 0;  // Of the recent subtrees.
+};
+
 class RunAhead {
  public:
   // Runs a schedule, and returns false if its result is unusable or it needs a costly segment.
