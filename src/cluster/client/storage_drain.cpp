@@ -1,4 +1,6 @@
 // Client::drain_storage_group. The leader moves the data; the client only asks for that and waits.
+#include "cluster/client/storage_drain.h"
+
 #include <fmt/format.h>
 
 #include "base/text.h"
@@ -8,27 +10,6 @@ namespace heddle {
 namespace {
 
 constexpr int64_t kGroupDrainPollIntervalMs = 1'000;
-
-// A drain that cannot end would leave the cluster with fewer groups that take results.
-void check_drain_fits(const ClusterStatus& status, uint32_t group_number) {
-  const StorageGroup* group = status.storage_map.find_group(group_number);
-  if (group == nullptr || group->state != GroupState::kActive) return;
-  uint64_t stored_bytes = 0;
-  for (const StorageStatus& node : status.storage_nodes) {
-    if (node.group_number == group_number)
-      stored_bytes = std::max(stored_bytes, node.retained_bytes);
-  }
-  std::vector<StorageStatus> other_nodes = status.storage_nodes;
-  std::erase_if(other_nodes,
-                [=](const StorageStatus& node) { return node.group_number == group_number; });
-  const uint64_t available_bytes = sum_available_bytes(other_nodes);
-  if (stored_bytes <= available_bytes) return;
-  throw Error(ErrorCode::kPermissionDenied,
-              fmt::format("storage group {} holds {} MiB, and the other groups that are up have {} "
-                          "MiB available; add a group or delete runs first",
-                          group_number, format_count((stored_bytes >> 20) + 1),
-                          format_count(available_bytes >> 20)));
-}
 
 // Returns why the drain cannot go on, or "".
 std::string find_drain_fault(const ClusterStatus& status, uint32_t group_number) {
@@ -77,6 +58,31 @@ void poll_group_drain(const std::shared_ptr<GroupDrainWait>& wait) {
 }
 
 }  // namespace
+
+void check_drain_fits(const ClusterStatus& status, uint32_t group_number) {
+  const StorageGroup* group = status.storage_map.find_group(group_number);
+  if (group == nullptr || group->state != GroupState::kActive) return;
+  uint64_t stored_bytes = 0;
+  for (const StorageStatus& node : status.storage_nodes) {
+    if (node.group_number == group_number)
+      stored_bytes = std::max(stored_bytes, node.retained_bytes);
+  }
+  std::vector<StorageStatus> other_nodes = status.storage_nodes;
+  std::erase_if(other_nodes,
+                [=](const StorageStatus& node) { return node.group_number == group_number; });
+  const uint64_t available_bytes = sum_available_bytes(other_nodes);
+  // Running runs write to the other groups during the copy.
+  const bool has_busy_worker = std::ranges::any_of(
+      status.workers, [](const WorkerStatus& worker) { return worker.busy_slot_count > 0; });
+  const uint64_t needed_bytes = stored_bytes + (has_busy_worker ? stored_bytes : stored_bytes / 10);
+  if (needed_bytes <= available_bytes) return;
+  throw Error(ErrorCode::kPermissionDenied,
+              fmt::format("the drain of storage group {} needs {} MiB{}, and the other groups that "
+                          "are up have {} MiB available; add a group or delete runs first",
+                          group_number, format_count((needed_bytes >> 20) + 1),
+                          has_busy_worker ? " (twice its data, since runs are running)" : "",
+                          format_count(available_bytes >> 20)));
+}
 
 void Client::drain_storage_group(uint32_t group_number,
                                  std::function<void(const ClusterStatus&)> on_progress,

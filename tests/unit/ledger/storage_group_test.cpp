@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/hash.h"
+#include "cluster/client/storage_drain.h"
 #include "storage/ledger/chunk_feed.h"
 #include "storage/ledger/group_drain.h"
 #include "storage/ledger/storage_methods.h"
@@ -336,6 +337,22 @@ TEST(GroupDrainTest, NodeThatHasLostItsStateDoesNotCompleteAMajority) {
   cluster.start_node("storage-3");
   cluster.simulation.run_for(10'000);
   EXPECT_EQ(writer.write_chunk({"storage-3", "storage-5"}, make_numbered_chunk(0)), 1U);
+}
+
+TEST(GroupDrainTest, NeedsALargerMarginWhileWorkersAreBusy) {
+  ClusterStatus status = SimulatedCluster(make_group_options(2)).get_cluster_status();
+  const auto check_space = [&](uint64_t available_bytes, uint32_t busy_slot_count) {
+    for (StorageStatus& node : status.storage_nodes) {
+      node.retained_bytes = 1'000;
+      node.available_bytes = available_bytes;
+    }
+    status.workers = {{.busy_slot_count = busy_slot_count}};
+    return get_error_message([&] { check_drain_fits(status, 1); });
+  };
+  EXPECT_THAT(check_space(1'099, 0), HasSubstr("add a group or delete runs first"));
+  EXPECT_EQ(check_space(1'100, 0), "no error");
+  EXPECT_THAT(check_space(1'999, 1), HasSubstr("twice its data"));
+  EXPECT_EQ(check_space(2'000, 1), "no error");
 }
 
 TEST(GroupDrainTest, RefusesWhatItCannotFinish) {
