@@ -92,9 +92,9 @@ def test_rotation_keeps_the_users_and_their_rights(tmp_path):
     run_heddle("cluster", "rotate", tmp_path, exit_codes=(0,))
     assert path.read_text() != certificate
     subject = subprocess.check_output(
-        ["openssl", "x509", "-noout", "-subject", "-in", path], text=True
+        ["openssl", "x509", "-noout", "-subject", "-nameopt", "RFC2253", "-in", path], text=True
     )
-    assert subject == "subject=UID = alice, OU = a, title = administrator, CN = client\n"
+    assert subject == "subject=CN=client,title=administrator,OU=a,UID=alice\n"
 
 
 @pytest.mark.parametrize(
