@@ -1,6 +1,7 @@
 """Fixtures of the end-to-end tests."""
 
 import os
+import shutil
 
 import pytest
 
@@ -9,6 +10,7 @@ from support.compiler import compile_program
 from support.local_cluster import enter_network_namespace
 
 pytest_plugins = ["support.scheduling"]
+HAS_FAILED = pytest.StashKey()
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -18,12 +20,23 @@ def private_network():
 
 
 @pytest.hookimpl(hookwrapper=True, tryfirst=True)
-def pytest_runtest_makereport():
+def pytest_runtest_makereport(item):
     """Fails a skipped test in CI, whose machine must meet every requirement."""
     report = (yield).get_result()
     if "CI" in os.environ and report.skipped and not hasattr(report, "wasxfail"):
         report.outcome = "failed"
         report.longrepr = f"CI is set, so no test may be skipped: {report.longrepr}"
+    if report.failed:
+        item.stash[HAS_FAILED] = True
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    """Keeps the directory only after a failure. Those of all tests would take over 20 GB."""
+    yield tmp_path
+    if HAS_FAILED not in request.node.stash:
+        shutil.rmtree(tmp_path, ignore_errors=True)
+        tmp_path.mkdir(exist_ok=True)  # Otherwise pytest gives its name to a later test.
 
 
 @pytest.fixture
