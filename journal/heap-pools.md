@@ -101,4 +101,6 @@ The [review](executor-speedups-review.md) found two bugs that e407710 reports an
 | | **Only the blocks of bulk sites count toward the 16** | Chosen. |
 
 Still missed: a stale pointer to a temporary that a later step reuses out of order, and an ABA bug in which both blocks come from bulk sites and over 16 such blocks were freed in a row.
-The cost of the fixes was not measured apart; `lease_table_1` has the same record hash as before.
+
+Over the first 100 to 1,300 schedules of two chains, the fixes raised the executed accesses of `read_repair` by 11%, and changed those of the other seven replication tests by at most 1.5%.
+In those single runs on a loaded machine, a schedule took 0.94 to 1.25 times as long. A flag per size class could spare the helper call where a thread has never freed a temporary.
