@@ -33,6 +33,11 @@ def observe_entry(client, directory, entry):
         ("allocate_space", ["write"], {"0", "EIO", "ENOSPC"}),
         ("write_synchronously", ["sync"], {"2 2 2", "EIO 0 2"}),
         ("read_to_end", ["read"], {"2 0", "EIO 0"}),
+        (
+            "write_with_linked_request",
+            ["write"],
+            {"2 ran", "1 canceled", "EIO canceled", "ENOSPC canceled"},
+        ),
         ("write_registered_file", ["write"], {"1", "EIO", "ENOSPC"}),
         ("write_in_loop_beside_thread", ["sync"], set(map(str, range(200)))),
         ("use_exempt_files", CALL_FAULTS, {"4 4 4 4 4"}),

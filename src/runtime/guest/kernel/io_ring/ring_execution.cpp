@@ -37,7 +37,8 @@ bool is_failure(const RingRequest& request, int64_t result) {
   if (entry.opcode == IORING_OP_TIMEOUT && result == -ETIME)
     return (entry.timeout_flags & IORING_TIMEOUT_ETIME_SUCCESS) == 0;
   const bool may_be_short = is_socket_request(request) && (entry.msg_flags & MSG_WAITALL) == 0;
-  return result < 0 || (request.transfer.get_remaining_size() != 0 && !may_be_short);
+  return result < 0 || request.is_short ||
+         (request.transfer.get_remaining_size() != 0 && !may_be_short);
 }
 
 // Returns the result of a poll or a transfer, or kInProgress if it must wait for its file.
@@ -164,8 +165,10 @@ class RingExecutor {
     auto& request = static_cast<RingRequest&>(job);
     int64_t result = -EINVAL;
     if (request.entry.opcode != IORING_OP_FSYNC) {
+      const uint64_t requested_size = request.transfer.get_remaining_size();
       result =
           run_transfer(request.entry.fd, *request.file, request.transfer, is_ring_write(request));
+      request.is_short = request.transfer.get_completed_size() != requested_size;
     } else if (request.file->can_synchronize()) {
       result = synchronize_inode(*request.file->inode, FileContent::kAllOffsets);
     }

@@ -50,6 +50,7 @@ struct RingRequest : IoJob {
   State state = State::kWaiting;
   int error = 0;  // If not 0, the request fails with it instead of being issued.
   bool is_completion_skipped = false;  // Even after a failure.
+  bool is_short = false;  // A file transfer moved fewer bytes than requested, as after a fault.
   OpenFile* file = nullptr;
   Transfer transfer;
   uint64_t duration_ns = kNeverNs;  // Of a timeout, or its deadline with IORING_TIMEOUT_ABS.
