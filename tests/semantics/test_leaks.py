@@ -69,6 +69,30 @@ def test_witness_of_another_schedule_hides_no_leak(client, tmp_path):
     assert outcomes == {(False, "pass"), (True, "pass"), (True, "memory_leak")}
 
 
+@pytest.mark.usefixtures("unconditional_memoization")
+def test_witness_in_an_unmapped_page_hides_no_leak(client, tmp_path):
+    binary = compile_text("""
+        #include <sanitizer/lsan_interface.h>
+        #include <sys/mman.h>
+        #include "test_threads.h"
+        static void** region;
+        static atomic_int is_closing, step_count;
+        static void unmap_if_closing(void) {
+          *region = malloc(8);
+          munmap(region + (is_closing ? 0 : 512), 4096);
+        }
+        static void start_closing(void) { is_closing = 1; }
+        int main(void) {
+          region = mmap(NULL, 8192, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+          __lsan_register_root_region(region, 8);
+          RUN_THREADS(unmap_if_closing, start_closing);
+          for (int index = 0; index < 10; ++index) ++step_count;
+        }""")
+    run = explore_with_both_executors(client, tmp_path, {"command": [binary]})
+    assert {row.outcome for row in run.list_schedules()} == {"pass", "memory_leak"}
+    assert run.get_program()["statistics"]["fallback_reasons"] == []
+
+
 @pytest.mark.parametrize(
     ("initialization", "access", "is_bug"),
     [

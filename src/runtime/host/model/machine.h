@@ -77,6 +77,9 @@ class Machine : public GuestMemory {
   virtual PageProtection get_protection(uint64_t /*page*/) const {
     return PageProtection::kReadWrite;
   }
+  // Identifies the pages that the guest cannot read although the host can. Call this only in a
+  // query without inputs, which no tape answers.
+  virtual uint64_t hash_unreadable_pages() const { return 0; }
 
   // `context` is where the thread's last segment ended. Returns 0 for a stack other than its own.
   uint64_t hash_stack_top(ThreadId thread, const Context& context) {

@@ -66,7 +66,10 @@ void LeakCheck::execute_command(ThreadId thread) {
 void LeakCheck::check_heap(uint32_t finished_thread) {
   if (!state_.is_detecting) return;
   Machine& machine = state_.sync.machine;
-  const uint64_t key = hash_roots(finished_thread);
+  // An unmapped page keeps its bytes in a memoizing process, so a witness there would still match.
+  const uint64_t unreadable_pages_hash =
+      machine.evaluate_query(0, [&] { return machine.hash_unreadable_pages(); });
+  const uint64_t key = combine_hashes(hash_roots(finished_thread), unreadable_pages_hash);
   std::optional<HeapScan> scan;
   if (machine.evaluate_query(key, [&] { return find_witness(key, finished_thread, scan); }) != 0)
     return;
@@ -83,7 +86,7 @@ ThreadSet LeakCheck::list_running_threads(uint32_t finished_thread) const {
   return threads;
 }
 
-// Hashes all that a scan uses apart from guest memory.
+// Hashes all that a scan uses apart from guest memory and its protections.
 uint64_t LeakCheck::hash_roots(uint32_t finished_thread) const {
   uint64_t hash = hash_words(std::array<uint64_t, 6>{
       static_cast<uint64_t>(state_.progress.live_block_count), regions_hash_, finished_thread,

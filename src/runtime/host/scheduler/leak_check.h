@@ -53,7 +53,7 @@ class LeakCheck {
   std::vector<AddressRange> global_variables_;
   AddressRange loader_code_;
   AddressRange libc_tls_offsets_;  // From the thread pointer, so they are negative.
-  // By hash_roots, the most recently used first. A cache of no state of the schedule.
+  // By the query's key, the most recently used first. A cache of no state of the schedule.
   std::unordered_map<uint64_t, std::vector<Witness>> witnesses_by_key_;
   size_t witness_word_count_ = 0;
 };

@@ -241,6 +241,14 @@ void MemoizingMachine::protect_pages(PageRange pages, PageProtection protection)
   last_segment_.protection_change = {pages, protection};
 }
 
+uint64_t MemoizingMachine::hash_unreadable_pages() const {
+  uint64_t hash = 0;
+  for (const auto& [pages, protection] : memory_.get_protections().get_entries()) {
+    if (!permits_access(protection, false)) hash = combine_hashes(hash, hash_words(pages));
+  }
+  return hash;
+}
+
 // Only munmap can be simulated: the pages stay, and a later access to them needs a replay.
 const SegmentResult& MemoizingMachine::simulate_system_call(const SegmentResult& result) {
   load_memory({result.request.object, result.request.object + sizeof(SystemCall)});

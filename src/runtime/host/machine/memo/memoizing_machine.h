@@ -45,6 +45,7 @@ class MemoizingMachine final : public Machine {
     return (has_snapshot_ ? memory_.get_protections() : native_machine_.get_protections())
         .get_value(page);
   }
+  uint64_t hash_unreadable_pages() const override;
   void load_memory(AddressRange range) override;
   void prepare_thread(ThreadId thread) override { native_machine_.prepare_thread(thread); }
   void note_query_input(AddressRange range) override;

@@ -55,6 +55,7 @@ class PredictingMachine final : public Machine {
   PageProtection get_protection(uint64_t page) const override {
     return real_machine_.get_protection(page);
   }
+  uint64_t hash_unreadable_pages() const override { return real_machine_.hash_unreadable_pages(); }
   void load_memory(AddressRange range) override;
   void note_query_input(AddressRange range) override { real_machine_.note_query_input(range); }
   void note_return_addresses(std::span<const uint64_t> stack_pointers) override {
