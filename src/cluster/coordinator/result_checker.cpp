@@ -21,7 +21,8 @@ void ResultChecker::add_chunk(const ChunkSummary& summary) {
     return;
   }
   budget_ms_ += kTuning.checks.time_share * busy_ms;
-  if (scope.kind != ChunkKind::kCoverage || cost.timing.worker_name.empty() || range.empty() ||
+  const bool is_baseline_copy = cost.timing.end_unix_time_ms == 0;
+  if (scope.kind != ChunkKind::kCoverage || is_baseline_copy || range.empty() ||
       !summary.records.blocked_prefixes.empty()) {
     return;
   }

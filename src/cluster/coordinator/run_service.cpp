@@ -83,7 +83,7 @@ v1::ChangeOutcome make_unstored_outcome(const v1::ChangeId& change_id, const Res
 }
 
 void exclude_worker(const std::string& name, RunInfo& run) {
-  // An empty name would match the chunks that were copied from a baseline.
+  // An empty name would match the chunks that record no worker.
   if (!is_host_name(name)) {
     throw Error(ErrorCode::kInvalidInput, quote_text(name) + " is not the name of a worker");
   }

@@ -129,6 +129,25 @@ TEST(FaultyWorkerTest, BaselineWithAFaultyWorkerIsNotReused) {
   EXPECT_EQ(run_with_baseline(cluster, submission, baseline).run.programs[0].reused_from, "");
 }
 
+TEST(FaultyWorkerTest, ResumeRepeatsTheWorkersResultsThatABaselineSupplied) {
+  SimulatedCluster cluster;
+  const Submission submission = cluster.make_submission({kSmallProgram});
+  RunReport report =
+      cluster.wait_for_run(cluster.simulation
+                               .await_result<std::string>(std::bind_front(
+                                   &Client::submit_run, &cluster.get_client(), submission))
+                               .get_value());
+  const std::string author_name = report.result.timing.last_cores.at(0).worker_name;
+  for (int copy_count = 0; copy_count < 2; ++copy_count) {
+    report = run_with_baseline(cluster, submission, report);
+    ASSERT_EQ(report.result.timing.worker_count, 0);
+  }
+  cluster.resume_run(report.run.run_id, {.excluded_workers = {author_name}});
+  const RunReport resumed = cluster.wait_for_run(report.run.run_id);
+  expect_complete(resumed, kSmallCount);
+  EXPECT_GT(resumed.result.timing.worker_count, 0);
+}
+
 TEST(FaultyWorkerTest, NewLeaderNamesTheWorkerDespiteLostMessages) {
   SimulatedCluster cluster({.worker_count = 5});
   cluster.get_environment("worker-1").fingerprint_salt = 1;
