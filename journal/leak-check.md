@@ -42,6 +42,8 @@ likely but not shown. `perf` gives the functions of `LeakCheck` under 0.01% of `
   witness never matched, and the predicted share of a C++ test fell from 94.5% to 0, at three times the cost. The runtime no
   longer links that pool.
 - A thread's vector of TLS blocks is unreachable after its descriptor is reused. `GuestThread` keeps the pointer.
+- Registers and stacks are not all the roots of a running thread: the operand of its pending atomic operation can be the
+  only pointer to a block. The first version also missed `argv`, `setvbuf` buffers, timer values and `new Type[0]`.
 
 ## What is left
 

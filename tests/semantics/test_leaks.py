@@ -126,3 +126,27 @@ def test_atomic_read_of_unwritten_bytes(client, tmp_path, initialization, access
         comparison.check_program(name)
         expected = {("uninitialized_read", "program.c:6")} if is_bug else set()
         assert list_bugs(comparison.run.get_program(name)) == expected
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "std::thread([] { free(slot.exchange(malloc(8))); }).detach(); slot.load()",
+        'setvbuf(stdout, (char*)malloc(4096), _IOFBF, 4096); puts("text")',
+        'arguments[0] = strdup("name")',
+        "slot = new std::string[0]",
+        "sigevent event{{.sival_ptr = malloc(8)}, 0, SIGEV_THREAD};"
+        "event.sigev_notify_function = [](sigval) {};"
+        "timer_t timer; timer_create(CLOCK_MONOTONIC, &event, &timer)",
+    ],
+    ids=["pending_operand", "stream_buffer", "argument", "empty_array", "timer_value"],
+)
+def test_block_without_a_pointer_in_memory_is_no_leak(client, tmp_path, statement):
+    source = tmp_path / "program.cpp"
+    source.write_text(f"""
+        #include <bits/stdc++.h>
+        std::atomic<void*> slot;
+        int main(int, char** arguments) {{ std::thread([=] {{ {statement}; }}).join(); }}""")
+    binary = compile_program(source, flags=("-O2",))
+    run = explore_with_both_executors(client, tmp_path, {"command": [binary]})
+    assert list_bugs(run.get_program()) == set()

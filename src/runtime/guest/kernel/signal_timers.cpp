@@ -1,4 +1,5 @@
 #include "runtime/guest/kernel/signal_timers.h"
+#include "runtime/guest/sanitizer/leak_interface.h"
 
 #include <sys/time.h>
 
@@ -259,6 +260,7 @@ HEDDLE_WRAPPER(int, timer_create, clockid_t clock_id, sigevent* event, timer_t* 
   sigevent copy{};
   if (event != nullptr && check_array_read(event)->sigev_notify == SIGEV_THREAD) {
     copy = *event;
+    ignore_heap_block(copy.sigev_value.sival_ptr);  // The kernel model's memory is not scanned.
     copy.sigev_notify = kNotifyInNewThread;
     event = &copy;
   }

@@ -6,6 +6,7 @@
 
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/libc/streams.h"
+#include "runtime/guest/sanitizer/leak_interface.h"
 
 namespace heddle::runtime {
 namespace {
@@ -119,11 +120,14 @@ HEDDLE_REPLACEMENT(int, fseek, void* stream, long offset, int origin) {
   return wrap_fseeko(stream, offset, origin);
 }
 
+// glibc's exit detaches the buffers from their streams before the leak check.
 HEDDLE_WRAPPER(int, setvbuf, void* stream, char* buffer, int mode, size_t size) {
+  ignore_heap_block(buffer);
   return HEDDLE_LIBC(setvbuf)(StreamCall(stream), buffer, mode, size);
 }
 
 HEDDLE_WRAPPER(void, setbuffer, void* stream, char* buffer, size_t size) {
+  ignore_heap_block(buffer);
   HEDDLE_LIBC(setbuffer)(StreamCall(stream), buffer, size);
 }
 

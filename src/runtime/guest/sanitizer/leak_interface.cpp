@@ -24,11 +24,13 @@ bool is_leak_check_on() {
 
 bool needs_leak_check() { return !guest_process.has_checked_leaks && is_leak_check_on(); }
 
+void ignore_heap_block(const void* pointer) {
+  if (pointer != nullptr) send_leak_command(LeakCommand::kIgnoreBlock, pointer);
+}
+
 HEDDLE_EXPORT void __lsan_disable() { send_leak_command(LeakCommand::kDisable); }
 HEDDLE_EXPORT void __lsan_enable() { send_leak_command(LeakCommand::kEnable); }
-HEDDLE_EXPORT void __lsan_ignore_object(const void* pointer) {
-  send_leak_command(LeakCommand::kIgnoreBlock, pointer);
-}
+HEDDLE_EXPORT void __lsan_ignore_object(const void* pointer) { ignore_heap_block(pointer); }
 HEDDLE_EXPORT void __lsan_register_root_region(const void* begin, size_t size) {
   send_leak_command(LeakCommand::kAddRegion, begin, size);
 }

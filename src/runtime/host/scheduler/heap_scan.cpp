@@ -23,9 +23,18 @@ void HeapScan::visit_pointers(AddressRange range, auto visit) {
   }
 }
 
+// `new Type[0]` returns the end of a block that holds only the element count, if Type has a
+// destructor.
+std::optional<HeapBlock> HeapScan::find_empty_array(uint64_t pointer) {
+  const AddressRange count{pointer - sizeof(uint64_t), pointer};
+  const std::optional<HeapBlock> block = index_.find_block(count.begin);
+  return block && block->bytes == count && read_witness(count.begin) == 0 ? block : std::nullopt;
+}
+
 // Returns whether `pointer` leads to a block that was not reached yet.
 bool HeapScan::mark_block(uint64_t pointer) {
-  const std::optional<HeapBlock> block = index_.find_block(pointer);
+  std::optional<HeapBlock> block = index_.find_block(pointer);
+  if (!block) block = find_empty_array(pointer);
   if (!block || !reached_blocks_.insert(block->bytes.begin).second) return false;
   --missing_count_;
   read_witness(block->descriptor_address);

@@ -38,6 +38,7 @@ class HeapScan {
  private:
   // Calls visit(address, value) for each word that may be a heap address, until that returns false.
   void visit_pointers(AddressRange range, auto visit);
+  std::optional<HeapBlock> find_empty_array(uint64_t pointer);
   bool mark_block(uint64_t pointer);
   void scan_pending_ranges();
 

@@ -22,6 +22,17 @@ AddressRange get_object_range(const Type& object) {
   return {to_address(&object), to_address(&object + 1)};
 }
 
+// The arguments of a pending operation, which may be in no register or frame of its thread. A word
+// that is no heap address is 0.
+std::array<uint64_t, 5> list_request_pointers(const Request& request) {
+  std::array<uint64_t, 5> words{request.object, static_cast<uint64_t>(request.value),
+                                static_cast<uint64_t>(request.value >> 64),
+                                static_cast<uint64_t>(request.operand),
+                                static_cast<uint64_t>(request.operand >> 64)};
+  std::ranges::replace_if(words, std::not_fn(is_heap_address), 0);
+  return words;
+}
+
 }  // namespace
 
 void LeakCheck::find_global_variables() {
@@ -31,6 +42,10 @@ void LeakCheck::find_global_variables() {
       std::ranges::copy(object.list_segments(PF_W), std::back_inserter(global_variables_));
     }
   }
+  // argv is on the initial stack, which no thread uses.
+  char** arguments = guest_process.start.arguments;
+  global_variables_.push_back(
+      {to_address(arguments), to_address(arguments + guest_process.start.argument_count)});
   // The scan often ends before it gets to a large table.
   std::ranges::stable_sort(global_variables_, {}, &AddressRange::size);
   for (const dl_phdr_info& object : list_loaded_objects()) {
@@ -95,6 +110,7 @@ uint64_t LeakCheck::hash_roots(uint32_t finished_thread) const {
                                          : 0U});
   for (ThreadId thread : list_running_threads(finished_thread)) {
     hash = combine_hashes(hash, hash_words(state_.threads[thread].context));
+    hash = combine_hashes(hash, hash_words(list_request_pointers(state_.threads[thread].request)));
   }
   return hash;
 }
@@ -195,6 +211,9 @@ void LeakCheck::scan_thread(HeapScan& scan, ThreadId thread, bool is_stack_live)
   for (const uint64_t value :
        {context.rbx, context.rbp, context.r12, context.r13, context.r14, context.r15}) {
     scan.add_root_pointer(value);
+  }
+  for (const uint64_t pointer : list_request_pointers(state_.threads[thread].request)) {
+    scan.add_root_pointer(pointer);
   }
   scan.add_root_range(context.rsp != get_stack_range(thread).end
                           ? GuestMemory::get_used_stack(thread, context)
