@@ -51,3 +51,13 @@ A part of the replay makes 9,400 searches for 1,024 keys in a tree that it does 
 
 An update takes 40 to 55 ns on the loaded machine. With parts twice as long, a third of that was the first search of each key in each part, with its mispredicted first marks. A quarter was two dependent loads from the
 second-level cache, and a third instructions. Only slices of traces would remove all three.
+
+## The ten costly programs
+
+`predict_suite examples/nightly.toml --program '@(log_append|lease_table)_*' --samples 24` on the quiet 32-core machine, in core-ms per schedule. The first row is from
+[the night's benchmark](night-benchmark.md), so the runs did not alternate. Later rows compare whole commits, which include other work on steps and prediction.
+
+| Commit | `log_append_1` to `_5` | `lease_table_1` to `_5` | Core-hours |
+|---|---|---|---|
+| 4759dfc, the median of three runs | 2.2, 1.4, 1.7, 2.9, 9.4 | 15.7, 10.6, 6.8, 3.5, 3.3 | 219 |
+| c0e5ca24, one run: searches, [affine hashes](affine-reductions.md), [aligned blocks](cheaper-misses.md) | 2.0, 1.1, 1.0, 1.3, 2.9 | 11.0, 8.1, 4.6, 2.1, 1.5 | 136 |
