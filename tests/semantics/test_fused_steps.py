@@ -127,6 +127,13 @@ def test_fusion_hides_no_store_or_allocation(client, tmp_path):
     assert compare_records(client, tmp_path, entries) == {"pass"}
 
 
+def test_fusion_hides_no_plain_write_to_an_object(client, tmp_path):
+    binary = compile_program("fixtures/tight_loops.c", flags=["-O2"])
+    entry = make_entry(binary, "overwrite_once", 400, 300, "read_after_sleep", race_check=False)
+    assert compare_records(client, tmp_path, [entry | {"bound": 0}]) == {"pass"}
+    assert read_profile_column(tmp_path, "fused")[0] > 0
+
+
 def test_fusion_hides_no_end_of_a_frame(client, tmp_path):
     binary = compile_program("fixtures/tight_loops.c", flags=["-O2"])
     entries = [make_entry(binary, "end_frame_once", 600, 300, "write_local", max_switch_step=20)]

@@ -84,6 +84,8 @@ struct FusionPlan {
   // that are not typical of a spin must have the values `arrival_hashes`.
   bool compares_stacks;
   std::array<uint64_t, kMaxFusedPeriod> arrival_hashes;
+  // The value that each operation of the last iteration has left in its object.
+  std::array<uint64_t, kMaxFusedPeriod> object_states;
 };
 
 struct FusedSteps {

@@ -117,9 +117,10 @@ bool StepFusion::begin_step(ThreadId thread, uint32_t max_step_count) {
 
 void StepFusion::compare_step(const SegmentResult* segment) {
   if (segment == nullptr || state_.ending) return abandon_loop();
-  LoopStep step{
-      .effect = compute_newest_result(request_, state_.spins.get_last_state(thread_)).effect,
-      .accesses = summarize_accesses(*segment)};
+  const NewestAtomicResult operation =
+      compute_newest_result(request_, state_.spins.get_last_state(thread_));
+  plan_.object_states[position_] = operation.state;
+  LoopStep step{.effect = operation.effect, .accesses = summarize_accesses(*segment)};
   if (!can_fuse_step(step, *segment)) return abandon_loop();
   LoopStep& planned = plan_.steps[position_];
   if (phase_ == Phase::kRecording) {

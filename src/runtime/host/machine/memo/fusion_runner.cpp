@@ -31,6 +31,18 @@ bool has_accesses(const FusionPlan& plan) {
       plan.get_steps(), [](const LoopStep& step) { return step.accesses != LoopStep::Accesses{}; });
 }
 
+// Returns, for each step, the position of the previous step with the same object.
+std::array<uint32_t, kMaxFusedPeriod> list_previous_uses(const FusionPlan& plan) {
+  std::array<uint32_t, kMaxFusedPeriod> uses{};
+  for (uint32_t position = 0; position < plan.period; ++position) {
+    uint32_t& use = uses[position] = position;
+    do {
+      use = (use + plan.period - 1) % plan.period;
+    } while (plan.steps[use].site.object != plan.steps[position].site.object);
+  }
+  return uses;
+}
+
 }  // namespace
 
 Word FusionRunner::hash_plan(const FusionPlan& plan) {
@@ -47,6 +59,7 @@ Word FusionRunner::hash_plan(const FusionPlan& plan) {
     add_words(effect.is_write, effect.is_changed, effect.is_increase, accesses.hash, accesses.count,
               accesses.has_shared_write);
   }
+  for (uint64_t state : std::span(plan.object_states).first(plan.period)) hash.add_word(state);
   if (plan.compares_stacks) add_object(plan.arrival_hashes);
   return std::bit_cast<Word>(hash.get_value());
 }
@@ -92,12 +105,16 @@ uint32_t FusionRunner::run_steps(uint32_t max_count, Collection collection) {
   fingerprint_ = {};
   visits_.clear();
   visit_keys_.clear();
+  object_states_ = plan_->object_states;
+  const auto previous_uses = list_previous_uses(*plan_);
   uint32_t count = 0;
   for (uint32_t position = 0; count < max_count; ++count) {
     const uint64_t state = read_object(request_);
+    // The memory model must see a plain write to the object, which ends its store history.
+    if (state != object_states_[previous_uses[position]] || !run_step(position, state)) break;
     const LoopStep& step = plan_->steps[position];
     if (++position == plan_->period) position = 0;
-    if (!run_step(step, state) || !add_visit(position, state)) break;
+    if (!add_visit(position, state)) break;
     if (collection == Collection::kAtEnd) continue;
     const LoopStep::Accesses accesses = summarize_accesses(collect_segment(thread_, collector_));
     end_writes(&VersionedMemory::commit_lines);
@@ -106,9 +123,11 @@ uint32_t FusionRunner::run_steps(uint32_t max_count, Collection collection) {
   return count;
 }
 
-bool FusionRunner::run_step(const LoopStep& step, uint64_t state) {
+bool FusionRunner::run_step(uint32_t position, uint64_t state) {
+  const LoopStep& step = plan_->steps[position];
   const NewestAtomicResult operation = compute_newest_result(request_, state);
   if (operation.effect != step.effect) return false;
+  object_states_[position] = operation.state;
   if (operation.effect.is_changed) write_object(request_, operation.state);
   fingerprint_.append_step(hash_step({.object = request_.object,
                                       .value = operation.reply,

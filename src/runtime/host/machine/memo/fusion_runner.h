@@ -39,7 +39,7 @@ class FusionRunner {
   // one may have run too.
   uint32_t run_steps(uint32_t max_count, Collection collection);
   // These two return false if the step does not follow the plan. `state` is that of its object.
-  bool run_step(const LoopStep& step, uint64_t state);
+  bool run_step(uint32_t position, uint64_t state);
   bool add_visit(uint32_t position, uint64_t previous_state);
   // Commits or reverts the writes of the last collection.
   void end_writes(CommitFunction end_commit);
@@ -62,6 +62,7 @@ class FusionRunner {
   Request request_;
   uint64_t access_count_ = 0;
   Fingerprint fingerprint_;
+  std::array<uint64_t, kMaxFusedPeriod> object_states_{};  // As in FusionPlan.
   std::vector<FusedSteps::Visit> visits_;
   tsl::robin_set<uint64_t> visit_keys_;
 };
