@@ -59,3 +59,31 @@ invalid frees, aligned blocks and full pools, with blocks of 24 to 300,000 bytes
 - The skipping of pages with equal writers (ff88659) and the allocator's fix met only six seeded programs under both executors, besides the allocator's cases.
 - The emitters of the translator, the fragment builder and the budget planner were run but not read.
 - A handler for `SIGSEGV` and `/proc/self/cmdline` block a program, so those cases compared nothing.
+
+## Second review: fused steps, predictions, leaks and searches
+
+The method is the same, with GCC and builds from a8565d8b on. The schedules are those that both executors ran; ten configurations ran none, and
+35 others were incomplete under at least one executor, whose deadline was 2 to 5 s.
+
+| Programs | Configurations | Schedules | Differing |
+|---|---|---|---|
+| Tight loops with one event in a late iteration: `munmap`, frees, system calls, rounding modes, plain writes to locks | 136 | 2,022 | 0 |
+| Generated polling and writing loops beside sleeps and timeouts, with four values of `max_steps` | 150 | 6,921 | 0 |
+| Tight loops whose partner runs afterwards: release fences, returned frames, plain writes to the atomic | 33 | 6,186 | 6 |
+| Seeded mixes of 24 operations: weak orders, timeouts, stack pointers, mappings, descriptors; 38 with a budget of 8 MiB | 108 | 21,883 | 0 |
+| 15 ways to lose a root in some schedules | 30 | 2,323 | 4 |
+| Seeded allocations with leaks and uninitialized reads that depend on the schedule; 30 with a budget of 8 MiB | 90 | 19,722 | 0 |
+| 16 kinds of writes between searches, 12 chained hashes, rebuilt containers; the exit code includes dead stack bytes | 62 | 1,294 | 0 |
+
+In samples under `profile_executor`, 27 of 30 generated loops had fused steps, 19 of 20 mixes had predictions, and so had 11 of 20 leaking programs.
+Both defects came from reading the arguments, and the seeded programs found none. Each fix has a test that fails without it, and its row then had no difference.
+
+1. **A witness in an unmapped page hid a leak.** The memoizer only notes `munmap`, so the pointer in such a page still matched the witness of another schedule.
+   `auto` passed 19 of 57 schedules in which `replay` found a leak, and reported no divergence. A check of the page in `matches_memory` would not suffice, since a tape
+   answers the query without it. The query's key now includes a hash of the unreadable pages, from a query without inputs.
+2. **Fused steps hid a plain write to their atomic object.** The memory model ends a store history when an operation finds another value than the newest store's. If a later
+   fused step restored the value, the history survived into the other threads' loads. It took `race_check = false`, and the replay of the root
+   noticed it. A fused operation must now find the value that the previous one has left.
+
+Not covered: Clang, several jobs, shared segments, faults, and atomic batches. No counter shows that the last row reached the search tables or the lanes of a hash,
+or that the small budget caused an eviction. The cost of the two fixes was not measured.
