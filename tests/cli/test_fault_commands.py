@@ -46,7 +46,7 @@ def test_examples_have_their_seeded_bugs(client, tmp_path):
         assert len(program["bugs"]) == (not program["name"].endswith("_fixed")), program["name"]
 
 
-def test_stored_program_keeps_its_settings(client, tmp_path):
+def test_stored_program_keeps_its_settings(client, tmp_path, capfd):
     options = [*POWER_LOSS, "--file-system", "posix", "--bound", 1]
     run = client.explore_program(LOG, "--skip-directory-sync", options=options)
     program = client.read_report("report", run.run_id).get_program()
@@ -58,6 +58,7 @@ def test_stored_program_keeps_its_settings(client, tmp_path):
     assert "check_acknowledged_values" in trace
 
     assert run_exported_command(run, tmp_path / "export") == run.exit_code == 1
+    assert f"{program['schedule_count']:,} schedules, 1 bug" in capfd.readouterr().out
 
 
 def test_sample_injects_and_shrinks_faults(client):
