@@ -54,7 +54,7 @@ The last column includes the next section's fix. Neither mechanism subsumes the 
 
 ## `request_timers` had nothing to do with tapes
 
-It had 276 misses per schedule, against 12 at e407710, with the same share of executed accesses. A log of the misses showed that 99% ended at one
+It had 276 misses per schedule, against 12 at e407710, with the same share of executed accesses. A log of the misses showed that 96% ended at one
 request. Under a reuse deviation, the allocator acquired the donor's clock for each donated block, which divided a step that fills a container into
 thousands of segments with new registers. The donor does not run within a step, so one request suffices. `socket_replication` had the same cause.
 
@@ -86,7 +86,7 @@ since a tape was stored bounds its common prefix.
 | Huge pages for all host tables | 0.92 to 1.05 on eight programs. The samples at `RegionTable` are misses on the entries' lines, not on the TLB. |
 | Eight times the slots in each `RegionTable` | 0.95 to 1.12. |
 | At most 16 donated blocks per step, since reuse deviations take 25 to 39% of `raft_log` and `group_commit` | 0.99 to 1.05 on four programs. One moved block makes every later scan of its container new. |
-| No tape for a short rest of a schedule (`experiments/prediction/no_tape_for_a_short_rest.patch`, against about bd9b3faf) | 0.96 to 1.03 on four programs of `bench.toml`, and the small test programs would no longer reach the tapes. |
+| No tape for a short rest of a schedule (`experiments/prediction/no_tape_for_a_short_rest.patch`, against bd9b3faf) | 0.96 to 1.03 on four programs of `bench.toml`, and the small test programs would no longer reach the tapes. |
 | A hash of the accesses as the sign of repetition | `async_logger` repeats its addresses with other data, so recording stayed on. |
 | Serial numbers as that sign | It turned prediction off under evictions, where it saves most. An injected defect that was no longer detected showed this. |
 
@@ -94,7 +94,7 @@ since a tape was stored bounds its common prefix.
 
 - **Old work costs about three times its scheduler steps.** In `buffer_pool_3`, of 325 units, the scheduler and the detector have 100, prediction and its
   check 50, following 35, alignments 28, applying writes 28, the race filter 30 and freed bytes 19. No function has over 4%, and most samples wait for memory.
-  A predicted step takes 1,300 to 2,600 ticks in the night's lock-free programs, and an executed one mostly 5,000 to 11,000.
+  A predicted step mostly takes 1,300 to 2,100 ticks in the night's lock-free programs, and an executed one 5,000 to 11,000.
 - **The steps of a known rest cannot be skipped cheaply.** A record lists the deviations of every later step. Those depend on the order of independent steps,
   through absolute step numbers in `StoreVisibility`, the donors of `HeapReuse`, the windows of `Fairness` and the series of `PollingLoops`, and
   `restrict_switch_points` edits the whole list at the end. An exact key needs a canonical form of a dozen heuristics. Predictions take about 45% of the
