@@ -87,8 +87,15 @@ since a tape was stored bounds its common prefix.
 | Eight times the slots in each `RegionTable` | 0.95 to 1.12. |
 | At most 16 donated blocks per step, since reuse deviations take 25 to 39% of `raft_log` and `group_commit` | 0.99 to 1.05 on four programs. One moved block makes every later scan of its container new. |
 | No tape for a short rest of a schedule (`experiments/prediction/no_tape_for_a_short_rest.patch`, against bd9b3faf) | 0.96 to 1.03 on four programs of `bench.toml`, and the small test programs would no longer reach the tapes. |
+| Keeping the union of the unordered accesses while only the clock grows | 38 units of the filter before and after in `concurrent_queue`, whose unions take 4% of its time. |
 | A hash of the accesses as the sign of repetition | `async_logger` repeats its addresses with other data, so recording stayed on. |
 | Serial numbers as that sign | It turned prediction off under evictions, where it saves most. An injected defect that was no longer detected showed this. |
+
+## Checks
+
+- `scripts/inject_defects.py` ran the 25 defects of predictions, tapes and the race filter. The tests detected 24, and the last after the fix above.
+- `predict_suite --replay` gave the record hashes of `auto` for one short chain each, of 8 to 102 schedules, in 26 programs: all of `bench.toml` and `libraries.toml`,
+  seven of `replication.toml` and five of `storage.toml`. So did `auto` with a budget of 200 to 450 MiB in the 24 of them that ended in time.
 
 ## What stands in the way
 
