@@ -91,6 +91,32 @@ since a tape was stored bounds its common prefix.
 | A hash of the accesses as the sign of repetition | `async_logger` repeats its addresses with other data, so recording stayed on. |
 | Serial numbers as that sign | It turned prediction off under evictions, where it saves most. An injected defect that was no longer detected showed this. |
 
+## Commit a8565d8b against e407710
+
+Three alternating runs on 32 quiet cores; the median and the range, in core-ms per schedule. These compare whole commits, so they include the other changes
+to the scheduler and the translator. `predict_suite` had 4 chains per replication test, 3 per storage test and 2 per library test. `bench.toml` ran whole trees in `profile_executor` with 32 jobs.
+
+| | Measured schedules | e407710 | a8565d8b | Ratio |
+|---|---|---|---|---|
+| `replication.toml`, geometric mean | 3,122 | 6.24 (5.85 to 7.12) | 3.91 (3.42 to 4.05) | 0.63 |
+| Its best, `read_repair` | 336 | 12.9 (9.7 to 13.2) | 2.48 (2.44 to 2.88) | 0.19 |
+| Its worst, `crdt_merge` | 240 | 3.79 (2.95 to 4.43) | 6.00 (4.58 to 6.27) | **1.58** |
+| `libraries.toml`, geometric mean | 816 | 24.3 (23.2 to 24.6) | 16.6 (15.0 to 18.6) | 0.68 |
+| `storage.toml`, geometric mean | 3,710, then 3,700 | 2.89 (2.79 to 3.10) | 2.17 (2.04 to 2.33) | 0.75 |
+| Its worst, `ordered_index` | 432, then 430 | 9.71 (9.47 to 10.7) | 10.2 (8.98 to 11.8) | 1.05 |
+| `write_ahead_log` | 288, then 287 | 3.35 (3.15 to 3.38) | 3.08 (2.70 to 3.20) | 0.92 |
+| `request_timers` | 324 | 5.13 (4.95 to 5.35) | 4.21 (4.13 to 4.28) | 0.82 |
+| `anti_entropy` | 432, then 431 | 1.93 (1.87 to 2.47) | 1.73 (1.46 to 1.98) | 0.90 |
+| `socket_replication` | 289 | 2.30 (2.28 to 2.57) | 1.71 (1.57 to 1.98) | 0.74 |
+| The worst of `bench.toml`, `epoch_reclamation` | 38,781, then 38,796 | 0.280 (0.273 to 0.288) | 0.286 (0.244 to 0.303) | 1.02 |
+| `seqlock` | 29,953 | 0.198 (0.197 to 0.211) | 0.186 (0.178 to 0.187) | 0.94 |
+| The forty cheap programs, predicted core-hours, from 3 chains each | | 100 (93 to 104) | 76 (64 to 80) | 0.76 |
+
+- The runs of e407710 reached their timeout before `lease_table`, `buffer_pool` and `failover` of `bench.toml`, and once before `deduplication`, which had 1.01.
+  In one earlier concurrent pair on the loaded machine, those three had 0.51, 0.61 and 0.74.
+- With one job, `epoch_reclamation` and `deduplication` cost 1.07 to 1.08 times as much as at e407710, so their margin is small.
+- [Six other chains](night-benchmark.md) gave 28.4 and 13.8 for `crdt_merge`. Its samples differ widely, and the cause of the 1.58 was not examined.
+
 ## Checks
 
 - `scripts/inject_defects.py` ran the 25 defects of predictions, tapes and the race filter. The tests detected 24, and the last after the fix above.
