@@ -74,8 +74,10 @@ The method is the same, with GCC and builds from a8565d8b on. The schedules are 
 | 15 ways to lose a root in some schedules | 30 | 2,323 | 4 |
 | Seeded allocations with leaks and uninitialized reads that depend on the schedule; 30 with a budget of 8 MiB | 90 | 19,722 | 0 |
 | 16 kinds of writes between searches, 12 chained hashes, rebuilt containers; the exit code includes dead stack bytes | 62 | 1,294 | 0 |
+| Maps and lists that are rebuilt and searched in a divided segment | 12 | 2,376 | 0 |
 
 In samples under `profile_executor`, 27 of 30 generated loops had fused steps, 19 of 20 mixes had predictions, and so had 11 of 20 leaking programs.
+All 6 sampled programs of the last row had parts. Earlier versions of them had none, since division starts only after 16 misses, and are not counted.
 Both defects came from reading the arguments, and the seeded programs found none. Each fix has a test that fails without it, and its row then had no difference.
 
 1. **A witness in an unmapped page hid a leak.** The memoizer only notes `munmap`, so the pointer in such a page still matched the witness of another schedule.
@@ -85,5 +87,5 @@ Both defects came from reading the arguments, and the seeded programs found none
    fused step restored the value, the history survived into the other threads' loads. It took `race_check = false`, and the replay of the root
    noticed it. A fused operation must now find the value that the previous one has left.
 
-Not covered: Clang, several jobs, shared segments, faults, and atomic batches. No counter shows that the last row reached the search tables or the lanes of a hash,
+Not covered: Clang, several jobs, shared segments, faults, and atomic batches. No counter shows that a program reached the search tables or the lanes of a hash,
 or that the small budget caused an eviction. The cost of the two fixes was not measured.
