@@ -115,11 +115,14 @@ to the scheduler and the translator. `predict_suite` had 4 chains per replicatio
 - The runs of e407710 reached their timeout before `lease_table`, `buffer_pool` and `failover` of `bench.toml`, and once before `deduplication`, which had 1.01.
   In one earlier concurrent pair on the loaded machine, those three had 0.51, 0.61 and 0.74.
 - With one job, `epoch_reclamation` and `deduplication` cost 1.07 to 1.08 times as much as at e407710, so their margin is small.
-- [Six other chains](night-benchmark.md) gave 28.4 and 13.8 for `crdt_merge`. Its samples differ widely, and the cause of the 1.58 was not examined.
+- **The two builds do not draw the same chains of `crdt_merge`**, since their trees differ. In a later run with `--print-samples`, one chain with two spurious events took
+  20.3 core-ms and the other three 0.6 to 4.0, while e407710's four had no deviation and took 0.2 to 6.0. So 1.58 compares different schedules, and
+  [six chains](night-benchmark.md) had given 0.49. Other programs' chains were not compared. A ratio that can be trusted needs far more chains, or the same keys in both builds.
 
 ## Checks
 
 - `scripts/inject_defects.py` ran the 25 defects of predictions, tapes and the race filter. The tests detected 24, and the last after the fix above.
+- The random conflicts and races also passed with 8 batches.
 - `predict_suite --replay` gave the record hashes of `auto` for one short chain each, of 8 to 102 schedules, in 26 programs: all of `bench.toml` and `libraries.toml`,
   seven of `replication.toml` and five of `storage.toml`. So did `auto` with a budget of 200 to 450 MiB in the 24 of them that ended in time.
 
