@@ -61,3 +61,6 @@ second-level cache, and a third instructions. Only slices of traces would remove
 |---|---|---|---|
 | 4759dfc, the median of three runs | 2.2, 1.4, 1.7, 2.9, 9.4 | 15.7, 10.6, 6.8, 3.5, 3.3 | 219 |
 | c0e5ca24, one run: searches, [affine hashes](affine-reductions.md), [aligned blocks](cheaper-misses.md) | 2.0, 1.1, 1.0, 1.3, 2.9 | 11.0, 8.1, 4.6, 2.1, 1.5 | 136 |
+
+The four lanes, the longer parts and the [rule for running ahead](running-ahead.md) came later, and were timed only in pairs on a loaded machine. Applying those ratios to the second row
+gives about 105 to 110 core-hours. That is an extrapolation, and about 19 of its gain are from the rule, which helps a window of the benchmark more than a real subtree.
