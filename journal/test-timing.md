@@ -67,3 +67,15 @@ So more idle cores shorten the ranges. No promise says that a cut-off worker has
 `damage_log_record` added 16 KiB to a record's length, to look like a torn write, which only `SYNCED` detects. With timing figures in the
 results, the log sometimes exceeded that. RocksDB then found a wrong checksum, and the store was salvaged with a warning, which is right
 for that damage but is not what the test expects. The flipped bit now adds 32 KiB.
+
+## A compaction before the damage
+
+`test_compressible_store_stays_readable_while_its_salvage_does_not_fit` failed once with a table file missing. It damages the last record of the MANIFEST, and
+assumes that this record adds a table. In 12 runs of its set-up the tables differed each time, since compactions race with the end of each command. If one ends last, the
+remaining records name tables that it has removed, and Heddle rightly refuses the store. That explanation fits the message; the failure did not recur in 40 runs. The set-up now
+empties level 0 first, and the test also checks that no salvage has started.
+
+## An expected failure that depended on the machine
+
+The slow case of `test_deadline_does_not_leave_a_sample_unshortened` was a strict expected failure, which needs a shortening of over 1 s. It failed once on a fast machine, without an assertion, so it had
+probably passed. It was a timed test and is removed; the known issue stays.

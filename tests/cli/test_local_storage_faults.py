@@ -385,13 +385,19 @@ def test_compressible_store_stays_readable_while_its_salvage_does_not_fit(
     (tmp_path / "input").write_bytes(b"".join(bytes([index]) * (1 << 20) for index in range(36)))
     program = {"name": "large", "command": [counter_program, 1, 1], "files": ["input"]}
     stored_runs = [client.explore_suite(write_suite(tmp_path / "suite.toml", [program]))]
+    # With level 0 empty, no later compaction can remove the tables of the damaged MANIFEST.
+    subprocess.run(
+        ["ldb", f"--db={store_directory}", "--compression_type=lz4", "compact"], check=True
+    )
     stored_runs.append(client.explore_program(counter_program, 2, 1))
     client.run_command("list", exit_codes=(0,))
     (store_directory / "SYNCED").unlink()
     damage_manifest_length(store_directory)
     store_bytes = sum(map(len, read_files(store_directory).values()))
     fill_file_system(disk_directory, 10 * store_bytes + (256 << 10))
+    files = read_files(store_directory)
     assert stored_runs[0].run_id in client.run_command("list", exit_codes=(0,)).stdout
+    assert read_files(store_directory) == files
 
     (disk_directory / "filler").unlink()
     for run in stored_runs:

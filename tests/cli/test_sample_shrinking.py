@@ -17,11 +17,8 @@ def test_bug_of_three_preemptions_is_reported_with_at_most_five(client, seed, ex
     assert bug["location"] in result.stdout
 
 
-IS_SLOW = pytest.mark.xfail(reason="a stop cancels a shortening after 1 s")
-
-
-@pytest.mark.parametrize("iteration_count", [10**7, pytest.param(5 * 10**8, marks=IS_SLOW)])
-def test_deadline_does_not_leave_a_sample_unshortened(client, iteration_count):
+def test_deadline_does_not_leave_a_sample_unshortened(client):
+    iteration_count = 10**7
     source = """#include "test_threads.h"
         atomic_int counter;
         static void run_worker(void) { ++counter, ++counter, ++counter; }
