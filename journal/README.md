@@ -107,6 +107,9 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Spending a deadline](spending-a-deadline.md)
 - [The morning report](morning-report.md)
 - [Auditing a large incomplete program](parallel-audit.md)
+- [Storage groups](storage-groups.md)
+- [Chunks in files of their own](chunk-files.md)
+- [Ten million records per second](ten-million-records.md)
 
 ## Tests and reviews
 
@@ -119,3 +122,5 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Design review](design-review.md)
 - [The fixes of earlier releases](release-fixes.md)
 - [The test cycle](test-cycle.md)
+- [Review of the leak check, faults and io_uring](faults-review.md)
+- [A review of storage groups, chunk files and worker exclusion](storage-groups-review.md)

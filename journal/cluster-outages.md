@@ -65,3 +65,9 @@ I changed nothing for these, since I could not make today's code fail. Repair al
 
 None has the night's backlog, so they do not show that its failure is gone. `bench/outage_latency.py` is meant for that, and needs about 32 idle cores. On three CPUs its workers were the bottleneck,
 and a short run took over 30 s even before the outage.
+
+## Commands while spools drain, on 32 idle cores
+
+One run of `bench/outage_latency.py --workers 500 --rate 900000` at 2c2274f. After all storage nodes were killed and restarted, they took no record for the first 5 s, and then up to 1.7M per second.
+One `status` of 34 failed after 10 s, and one short run of 27 failed; both say that the nodes had not yet caught up. The median `status` took 0.21 s and the slowest short run 6.2 s. At e407710, `status` failed for 50 s.
+So the first seconds after a restart still miss the target of 2 s. In a separate run, an empty node caught up at 483 MiB/s.

@@ -21,4 +21,4 @@ The run took 83 CPU-minutes with the linters, a third of them in the kernel, and
 `--quick` took over 170 s, so its limit is now 3 s.
 
 On an idle 32-core VM, after a build and with cold caches, `scripts/test.sh` took 200 s without clang-tidy, which a ruff finding in a fetched toolchain had skipped, and `--quick` 23 s (one run each at ba09c63). The CI machine took 486 s for
-the same tests. Nearly half of the busy time is in the kernel, so the difference is probably the cost of forks and page faults there.
+the same tests. Nearly half of the busy time is in the kernel, so the difference is probably the cost of forks and page faults there. With clang-tidy and 250 more tests, the idle VM took 212 and 227 s at two later commits.
