@@ -43,3 +43,22 @@ Three alternating runs on 32 cores; the median and the range. The night has 24 c
 
 The prediction for the night is 312 core-hours (295 to 334), which has overstated the real cost in every comparison so far. What stands in the way:
 `lease_table` is 148 of those hours, the forty cheap programs have not gained at all, and [tapes](tapes.md) made some storage tests slower.
+
+## Commit a31f2cc against 1853f8f
+
+Three alternating runs on 32 idle cores, with 24 chains per costly program and 8 per other one; the median and the range. The numbers of measured
+schedules of the costly programs agree within 0.05%. The second commit also checks for leaks.
+
+| Predicted core-hours | 1853f8f | a31f2cc |
+|---|---|---|
+| The ten costly programs | 208 (195 to 228) | 93 (80 to 101) |
+| The other forty | 88 (82 to 97) | 64 (53 to 67) |
+| The night | 296 (277 to 325) | **161** (133 to 165) |
+
+| Core-ms at a31f2cc, median | `_1` | `_2` | `_3` | `_4` | `_5` |
+|---|---|---|---|---|---|
+| `log_append` | 1.58 | 0.82 | 0.73 | 0.86 | 1.68 |
+| `lease_table` | 6.86 | 5.62 | 3.53 | 1.45 | 1.12 |
+
+This is a prediction, and about 19 hours of the gain come from a [rule for running ahead](running-ahead.md) that helps the predictor's short windows more than a real night.
+One run of the forty without the leak check gave 58 hours, right after 53 with it, so its cost is below the noise of this method.
