@@ -27,6 +27,7 @@ struct Options {
   size_t job_count = get_available_core_count();
   size_t sample_count = 32;
   uint64_t seed = 0;
+  std::filesystem::path sample_directory;
   // A sample is a chain of windows. The first windows, and the start of each, only fill the cache.
   uint32_t window_count = 4;
   uint32_t warm_up_window_count = 2;
@@ -171,6 +172,21 @@ void run_samples(std::vector<ProgramTask>& tasks, std::mutex& mutex, const Optio
   }
 }
 
+TreeSample load_or_draw_sample(const ProgramTask& task, const Options& options) {
+  const bool is_stored = !options.sample_directory.empty();
+  const std::filesystem::path path =
+      options.sample_directory /
+      fmt::format("{}.{}.{}.txt", task.name, options.sample_count, options.seed);
+  if (is_stored && std::filesystem::exists(path)) return parse_tree_sample(read_file(path), path);
+  TreeSample sample = sample_tree(Job(task, ExecutorKind::kAuto).get_executor(), task.limits,
+                                  options.sample_count, options.seed);
+  if (is_stored) {
+    std::filesystem::create_directories(options.sample_directory);
+    write_file_atomically(path, format_tree_sample(sample));
+  }
+  return sample;
+}
+
 void print_prediction(const std::vector<ProgramTask>& tasks) {
   fmt::print("{:24} {:>10} {:>9} {:>10} {:>9} {:>9}  record hash\n", "program", "schedules",
              "core-ms", "core-hours", "measured", "replayed");
@@ -203,8 +219,7 @@ void predict_suite(const Options& options) {
     task.program = load_program(
         {entry.base_directory, entry.command, entry.options.files, entry.options.environment});
     task.limits = {static_cast<uint32_t>(*entry.options.bound), entry.options.max_switches};
-    task.sample = sample_tree(Job(task, ExecutorKind::kAuto).get_executor(), task.limits,
-                              options.sample_count, options.seed);
+    task.sample = load_or_draw_sample(task, options);
   });
   std::mutex mutex;
   run_in_parallel(options.job_count, options.job_count,
@@ -225,6 +240,9 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--samples", options.sample_count, "Chains per program")
       ->check(CLI::PositiveNumber);
   app.add_option("--seed", options.seed);
+  app.add_option(
+      "--sample-directory", options.sample_directory,
+      "Stores the keys and tree sizes of one suite, so that two builds run equal chains");
   app.add_option("--windows", options.window_count, "Measured windows per chain");
   app.add_option("--warm-up-windows", options.warm_up_window_count);
   app.add_option("--window-size", options.window_size, "Measured schedules per window and thread");

@@ -4,9 +4,12 @@
 // a schedule depends mostly on their steps.
 #include "schedule_sampler.h"
 
+#include <fmt/core.h>
+
 #include <cmath>
 #include <numbers>
 #include <random>
+#include <sstream>
 
 #include "search/explorer/estimator.h"
 #include "search/explorer/subtree_size.h"
@@ -93,6 +96,33 @@ TreeSample sample_tree(Executor& executor, const TreeLimits& limits, size_t samp
   for (const Probe& probe : probes) {
     for (position += sample_count * probe.weight / total_weight; position >= 1; --position)
       sample.schedules.push_back(probe.schedule);
+  }
+  return sample;
+}
+
+std::string format_tree_sample(const TreeSample& sample) {
+  std::string text = fmt::format("{} {} {}\n", sample.estimated_schedule_count, sample.thread_count,
+                                 sample.schedules.size());
+  for (const SampledSchedule& schedule : sample.schedules) {
+    text += fmt::format("{} {} {}\n", format_prefix(schedule.prefix), schedule.preemption_count,
+                        schedule.first_preemption_index);
+  }
+  return text;
+}
+
+TreeSample parse_tree_sample(const std::string& text, const std::string& file_name) {
+  std::istringstream stream(text);
+  TreeSample sample;
+  size_t schedule_count = 0;
+  stream >> sample.estimated_schedule_count >> sample.thread_count >> schedule_count;
+  SampledSchedule schedule;
+  for (std::string prefix;
+       stream >> prefix >> schedule.preemption_count >> schedule.first_preemption_index;) {
+    schedule.prefix = parse_prefix(prefix);
+    sample.schedules.push_back(schedule);
+  }
+  if (schedule_count == 0 || sample.schedules.size() != schedule_count) {
+    throw std::runtime_error(file_name + " is no complete sample file; delete it to draw again");
   }
   return sample;
 }

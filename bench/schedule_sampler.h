@@ -1,6 +1,7 @@
 // Draws schedules uniformly from a tree that is too large to list.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "search/explorer/executor.h"
@@ -23,5 +24,10 @@ struct TreeSample {
 // The schedules depend only on the tree, `sample_count` and `seed`.
 TreeSample sample_tree(Executor& executor, const TreeLimits& limits, size_t sample_count,
                        uint64_t seed);
+
+// A text form, with which another build can run the same schedules although its tree differs.
+std::string format_tree_sample(const TreeSample& sample);
+// Throws if `text` is not a result of format_tree_sample. `file_name` is for that error.
+TreeSample parse_tree_sample(const std::string& text, const std::string& file_name);
 
 }  // namespace heddle
