@@ -37,3 +37,30 @@ def test_deadline_does_not_leave_a_sample_unshortened(client):
         run = client.read_report("resume", f"--deadline={deadline_ms}ms", run.run_id)
         deadline_ms += deadline_ms // 2
     assert run.get_program()["bugs"][0]["preemption_count"] == 0
+
+
+@pytest.mark.xfail(reason="a stop cancels a shortening after 1 s", raises=AssertionError)
+def test_deadline_does_not_cancel_a_long_shortening(client):
+    """Only the shortest failing schedules are slow. No machine runs one of them within 10 s."""
+    source = """#include "test_threads.h"
+        atomic_int last_thread, switch_count;
+        static void run_worker(int thread) {
+          for (int index = 0; index < 6; ++index) {
+            if (atomic_exchange(&last_thread, thread) != thread) ++switch_count;
+          }
+        }
+        static void run_first(void) { run_worker(1); }
+        static void run_second(void) { run_worker(2); }
+        int main(void) {
+          RUN_THREADS(run_first, run_second);
+          unsigned long hash = switch_count;
+          if (hash < 3) return 0;
+          for (long count = hash == 3 ? 20000000000 : 1; count > 0; --count) hash = hash * hash + 1;
+          assert(hash == 0);
+        }"""
+    options = ("--jobs=1", "--count=1", "--seed=7", "--depth=8", "--executor=replay")
+    program = compile_text(source, flags=["-O1"])
+    run = client.read_report("sample", *options, "--deadline=200ms", "--", program)
+    while run.get_program()["sample_count"] == 0:
+        run = client.read_report("resume", "--deadline=1s", run.run_id)
+    assert run.get_program()["bugs"][0]["preemption_count"] == 1

@@ -30,6 +30,22 @@ def test_schedule_that_a_limit_blocks(client):
     check_replay_is_refused(run, "1:1")
 
 
+def test_schedule_that_a_limit_blocks_outside_of_batches(client):
+    """The root uses over a quarter of the accesses of one step."""
+    binary = compile_text("""#include "test_threads.h"
+        static atomic_int is_started;
+        static volatile int count;
+        static void start_helper(void) { is_started = 1; }
+        static void do_nothing(void) {}
+        int main(void) {
+          start_thread(start_helper);
+          start_thread(do_nothing);
+          for (int index = is_started ? 120000 : 40000; index > 0; --index) count = index;
+        }""")
+    run = client.explore_program(binary, options=["--bound=1", "--max-step-accesses=100000"])
+    check_replay_is_refused(run, "1:1")
+
+
 def test_schedule_that_monitored_code_blocks(client):
     counter = compile_text(
         "long count;\nvoid increment_count(void) { ++count; }",

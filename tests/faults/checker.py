@@ -6,6 +6,7 @@ The requests for one run must not overlap, and its programs must be deterministi
 
 import math
 from collections import Counter, defaultdict
+from functools import reduce
 from itertools import pairwise, zip_longest
 
 STOP_OPTIONS = {"deadline": "--deadline", "fail_fast": "--fail-fast"}
@@ -256,26 +257,37 @@ def _get_expiry_times(events):
     }
 
 
+def _count_copies(disks, omitted_ids_by_node):
+    """Returns the most copies that one group has of each chunk."""
+    counts_by_group = defaultdict(Counter)
+    for name, chunk_ids in disks["chunk_ids_by_node"].items():
+        counts = counts_by_group[disks.get("group_numbers", {}).get(name, 0)]
+        counts.update(set(chunk_ids).difference(omitted_ids_by_node.get(name, ())))
+    return reduce(Counter.__or__, counts_by_group.values())
+
+
 def _check_stored_chunks(events, runs):
-    """P1: a majority of one group has each acknowledged chunk, exactly until its run is removed."""
+    """P1: a majority of one group has each acknowledged chunk, exactly until its run is removed.
+
+    A damaged chunk is no copy before the removal, but is one after it. All groups have one size.
+    """
     runs_by_id = {run.run_id: run for run in runs}
     removal_times = _get_expiry_times(events) | {
         run.run_id: run.earliest_removal_time for run in runs
     }
     for disks in events["disks"]:
-        stores_by_group = defaultdict(list)
-        for name, store in disks["chunk_ids_by_node"].items():
-            stores_by_group[disks.get("group_numbers", {}).get(name, 0)].append(set(store))
-        copy_counts = Counter()  # The most copies in one group. All groups have one size.
-        for stores in stores_by_group.values():
-            copy_counts |= Counter(chunk_id for store in stores for chunk_id in store)
+        group_numbers = disks.get("group_numbers", {})
+        group_size = sum(group_numbers.get(name, 0) == 0 for name in disks["chunk_ids_by_node"])
+        key_counts = _count_copies(disks, {})
+        intact_counts = _count_copies(disks, disks.get("damaged_ids_by_node", {}))
         for event in events["acknowledgement"]:
-            run, copy_count = runs_by_id.get(event["run_id"]), copy_counts[event["chunk_id"]]
-            if 2 * copy_count > len(stores_by_group[0]):
-                if run and run.deletion_time < disks["time"]:
-                    yield f"chunk {event['chunk_id']} of a deleted run is on {copy_count} disks"
-            elif event["time"] <= disks["time"] < removal_times.get(event["run_id"], math.inf):
-                yield f"acknowledged chunk {event['chunk_id']} is on {copy_count} disks"
+            run, chunk_id = runs_by_id.get(event["run_id"]), event["chunk_id"]
+            if run and run.deletion_time < disks["time"] and 2 * key_counts[chunk_id] > group_size:
+                yield f"chunk {chunk_id} of a deleted run is on {key_counts[chunk_id]} disks"
+            removal_time = removal_times.get(event["run_id"], math.inf)
+            copy_count = intact_counts[chunk_id]
+            if event["time"] <= disks["time"] < removal_time and 2 * copy_count <= group_size:
+                yield f"acknowledged chunk {chunk_id} is on {copy_count} disks"
 
 
 RUN_CHECKS = (

@@ -39,11 +39,14 @@ def decode_varints(data):
             value = shift = 0
 
 
-def list_intact_chunks(store_directory):
-    """Reads the keys with RocksDB's own tool, and omits a chunk whose bytes are not on the disk."""
+def list_chunks(store_directory):
+    """Returns the IDs of all chunk keys, and of those whose bytes are not on the disk.
+
+    It reads the keys with RocksDB's own tool.
+    """
     command = ["ldb", f"--db={store_directory}", "scan", "--from=d", "--to=e", "--value_hex"]
     entries = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
-    chunk_ids = []
+    chunk_ids, damaged_ids = [], []
     for run_id, chunk_id, hex_value in CHUNK_ENTRY_PATTERN.findall(entries):
         value = bytes.fromhex(hex_value)
         if value[0] == 0xFF:
@@ -51,9 +54,10 @@ def list_intact_chunks(store_directory):
             file_name = hashlib.sha256(run_id.encode()).hexdigest()[:32] + ".chunks"
             with (store_directory / file_name).open("rb") as file:
                 value = os.pread(file.fileno(), size, offset)
-        if hashlib.sha256(value[1:]).hexdigest() == chunk_id:
-            chunk_ids.append(chunk_id)
-    return chunk_ids
+        chunk_ids.append(chunk_id)
+        if hashlib.sha256(value[1:]).hexdigest() != chunk_id:
+            damaged_ids.append(chunk_id)
+    return chunk_ids, damaged_ids
 
 
 class FaultCluster(LocalCluster):
@@ -231,14 +235,15 @@ class FaultCluster(LocalCluster):
     def record_stored_chunks(self):
         """Reads the disks of the storage nodes, which must be stopped."""
         start_time = time.time()
-        chunk_ids_by_node = {
-            name: list_intact_chunks(self.disks[name].directory / "store")
-            for name in self.list_names("storage")
-        }
+        chunk_ids_by_node, damaged_ids_by_node = {}, {}
+        for name in self.list_names("storage"):
+            store_directory = self.disks[name].directory / "store"
+            chunk_ids_by_node[name], damaged_ids_by_node[name] = list_chunks(store_directory)
         group_numbers = {node["name"]: node.get("group", 0) for node in self.list_nodes()}
         self.history.record_event(
             "disks",
             time=start_time,
             chunk_ids_by_node=chunk_ids_by_node,
+            damaged_ids_by_node=damaged_ids_by_node,
             group_numbers=group_numbers,
         )

@@ -23,6 +23,7 @@ from faults.listings import parse_record
 from faults.network import CLIENT_NAME
 from faults.pool_scenarios import replace_pool_workers
 from faults.scenario_steps import finish_run, write_small_suite
+from faults.short_range_scenarios import isolate_worker_in_chains, isolate_worker_in_deepening_pass
 from faults.storage_scenarios import (
     damage_storage_files,
     exceed_disk_limit_with_shared_files,
@@ -362,6 +363,8 @@ SCENARIOS = {
         fill_worker_disks,
         fill_worker_disks_with_cached_files,
         cut_isolated_worker_power,
+        isolate_worker_in_deepening_pass,
+        isolate_worker_in_chains,
         replace_pool_workers,
         cut_storage_power,
         replace_storage_disks,

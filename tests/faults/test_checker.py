@@ -15,6 +15,9 @@ RESULT = {"variant": "bound 2", "report": REPORT, "record_count": 9, "record_dig
 SAMPLE_RESULT = RESULT | {"variant": "sample", "report": REPORT | {"status": "incomplete"}}
 ON_MAJORITY = {"0": ["c"], "1": [], "2": ["c"]}
 ON_MINORITY = {"0": ["c", "c"], "1": [], "2": []}
+ALL_DAMAGED = {"damaged_ids_by_node": ON_MAJORITY}
+IN_TWO_GROUPS = ON_MINORITY | {"3": ["c"], "4": [], "5": []}
+TWO_GROUPS = {"group_numbers": {"3": 1, "4": 1, "5": 1}}
 
 
 def make_command(subcommand, exit_code=0):
@@ -152,6 +155,12 @@ def test_unconfirmed_run_keeps_its_chunks_until_it_expires():
         ),
         ({"disks": {"chunk_ids_by_node": ON_MINORITY}}, "chunk c is on 1 disks"),
         ({"disks_after_delete": {"chunk_ids_by_node": ON_MAJORITY}}, "deleted run is on 2 disks"),
+        ({"disks": {"damaged_ids_by_node": {"2": ["c"]}}}, "chunk c is on 1 disks"),
+        ({"disks": {"chunk_ids_by_node": IN_TWO_GROUPS, **TWO_GROUPS}}, "chunk c is on 1 disks"),
+        (
+            {"disks_after_delete": {"chunk_ids_by_node": ON_MAJORITY, **ALL_DAMAGED}},
+            "deleted run is on 2 disks",
+        ),
     ],
 )
 def test_violation_is_found(changes, expected_text):

@@ -56,9 +56,15 @@ void FaultInjector::enable_worker_turnover() {
   enabled_faults_.push_back(&FaultInjector::replace_worker);
 }
 
+void FaultInjector::target_catch_up() {
+  targets_catch_up_ = true;
+  enabled_faults_ = {&FaultInjector::lose_disk_while_peer_lags};
+}
+
 void FaultInjector::schedule_fault() {
   simulation_.schedule_event(simulation_.draw_integer(0, max_interval_ms_ * 1000), [this] {
     if (is_stopped_) return;
+    if (targets_catch_up_ && !undo_actions_.empty()) return schedule_fault();
     (this->*enabled_faults_[simulation_.draw_integer(0, std::ssize(enabled_faults_) - 1)])();
     schedule_fault();
   });
@@ -66,6 +72,7 @@ void FaultInjector::schedule_fault() {
 
 // From far below a round trip to several times the longest timeout.
 int64_t FaultInjector::draw_duration_ms() {
+  if (targets_catch_up_) return simulation_.draw_integer(4'000, 12'000);
   return simulation_.draw_integer(0, int64_t{125} << simulation_.draw_integer(0, 8));
 }
 

@@ -21,6 +21,9 @@ class FaultInjector {
   void stop_faults();
   // Adds the faults of workers that come and go.
   void enable_worker_turnover();
+  // Leaves only lose_disk_while_peer_lags enabled. Its phases then last for seconds and overlap no
+  // other fault, so that clients read from nodes that have not caught up.
+  void target_catch_up();
   uint64_t get_fault_count() const { return fault_count_; }
 
  private:
@@ -83,6 +86,7 @@ class FaultInjector {
   std::vector<void (FaultInjector::*)()> enabled_faults_;
   int64_t max_interval_ms_;
   bool is_stopped_ = false;
+  bool targets_catch_up_ = false;
 
   uint64_t fault_count_ = 0;
   std::map<uint64_t, Action> undo_actions_;

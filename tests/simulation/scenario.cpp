@@ -29,6 +29,9 @@ bool has_many_programs(uint64_t seed) {
 // In the second half of each million seeds, all workers but the first belong to a pool.
 bool has_pool(uint64_t seed) { return seed % 1'000'000 >= 500'000; }
 
+// Few of the other seeds read from a lagging minority and a node that has lost its disk.
+bool targets_catch_up(uint64_t seed) { return seed / 100'000 == 1; }
+
 SimulatedClusterOptions draw_cluster_options(uint64_t seed) {
   Simulation random(~seed);
   const auto draw = [&](std::initializer_list<uint32_t> values) {
@@ -49,6 +52,7 @@ SimulatedClusterOptions draw_cluster_options(uint64_t seed) {
     options.storage_group_count = draw({1, 2, 3, 3});
     options.coordinator.min_spread_record_count = draw({0, 0, 0, 30, 1'000'000});
   }
+  if (targets_catch_up(seed)) options.storage_count = std::max<size_t>(options.storage_count, 3);
   return options;
 }
 
@@ -60,6 +64,7 @@ class Scenario {
         has_pool_(has_pool(options.seed)),
         changes_groups_(changes_groups(options.seed)),
         outgrows_first_group_(changes_groups_ && options.seed % 5 == 0),
+        targets_catch_up_(targets_catch_up(options.seed)),
         ledger_(options.storage_count),
         cluster_(add_test_doubles(options)) {
     set_log_handler(std::bind_front(&Scenario::handle_log_event, this));
@@ -74,6 +79,7 @@ class Scenario {
     Workload workload(cluster_, ledger_, has_many_programs_);
     FaultInjector faults(cluster_, changes_groups_);
     if (has_pool_) faults.enable_worker_turnover();
+    if (targets_catch_up_) faults.target_catch_up();
     workload.send_requests(simulation.draw_integer(20'000, 60'000));
     faults.stop_faults();
     if (outgrows_first_group_) outgrow_first_group();
@@ -185,6 +191,7 @@ class Scenario {
   const bool has_pool_;
   const bool changes_groups_;
   const bool outgrows_first_group_;
+  const bool targets_catch_up_;
   std::set<uint32_t> drained_numbers_;
   uint64_t log_digest_ = 0;
   LedgerHistory ledger_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/log.h"
+
 namespace heddle {
 namespace {
 
@@ -65,6 +67,9 @@ class PassSurveyor {
                      kTuning.passes.min_pieces_per_chained_subtree * context_.min_piece_ms)));
     result_.uses_chains = result_.pass.max_length == 2 &&
                           survey_.program->estimate_subtree_time_ms(result_.pass) >= min_subtree_ms;
+    if (result_.uses_chains && !state_.uses_chains) {
+      log_info("pass uses chains", {{"run", survey_.program->get_assignment().program().run_id()}});
+    }
     state_.uses_chains = result_.uses_chains;
     survey_.open_passes.push_back(std::move(result_));
   }

@@ -6,6 +6,7 @@
 #include "cluster/run/control_protocol.h"
 #include "cluster/run/program_list.h"
 #include "storage/ledger/storage_methods.h"
+#include "unit/coordinator/check_counter.h"
 #include "unit/coordinator/report_checks.h"
 
 namespace heddle {
@@ -30,15 +31,21 @@ size_t count_complete_programs(const RunReport& report) {
   return std::ranges::count_if(report.result.programs, &ProgramResult::is_complete);
 }
 
-TEST(BatchTest, SmallProgramsShareTheirMessagesAndStartOneExecutorEach) {
+// The parameter tells whether the workers' results are checked.
+class BatchCostTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Checks, BatchCostTest, testing::Bool());
+
+TEST_P(BatchCostTest, SmallProgramsShareTheirMessagesAndStartOneExecutorEach) {
   constexpr size_t kProgramCount = 1'000;
-  SimulatedCluster cluster({.coordinator = {.runs_checks = false}});
+  CheckCounter checks;
+  SimulatedCluster cluster({.coordinator = {.runs_checks = GetParam()}});
   const std::string run_id = cluster.submit_run(std::vector(kProgramCount, kTinyProgram));
   std::map<std::string, size_t> call_counts;
   cluster.simulation.observe_call = [&](const ObservedCall& call) { ++call_counts[call.path]; };
   const RunReport report = cluster.wait_for_run(run_id);
   expect_complete(report, kProgramCount * count_schedules(kTinyProgram));
-  EXPECT_EQ(count_started_executors(cluster), kProgramCount);
+  EXPECT_GE(count_started_executors(cluster), kProgramCount);
+  EXPECT_LE(count_started_executors(cluster), kProgramCount + checks.get_count());
   EXPECT_LT(call_counts[kHeartbeatMethod.path], kProgramCount);
   EXPECT_LT(call_counts[storage_methods::kPutChunk.path], kProgramCount / 2);
   EXPECT_LT(call_counts[storage_methods::kPutBlock.path], 20);  // The seal.

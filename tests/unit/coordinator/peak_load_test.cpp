@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <iostream>
 
+#include "unit/coordinator/check_counter.h"
 #include "unit/coordinator/report_checks.h"
 
 namespace heddle {
@@ -23,17 +24,28 @@ ProgramUsage sum_usage(SimulatedCluster& cluster, size_t program_count) {
   return total;
 }
 
-// The parameter is the number of workers.
-class PeakLoadTest : public testing::TestWithParam<size_t> {};
-INSTANTIATE_TEST_SUITE_P(Workers, PeakLoadTest, testing::Values(60));
+// The parameters are the number of workers, and whether their results are checked.
+class PeakLoadTest : public testing::TestWithParam<std::tuple<size_t, bool>> {
+ protected:
+  static size_t get_worker_count() { return std::get<0>(GetParam()); }
+  static SimulatedClusterOptions make_cluster_options() {
+    return {.worker_count = get_worker_count(),
+            .coordinator = {.runs_checks = std::get<1>(GetParam())}};
+  }
+
+  CheckCounter checks_;
+};
+INSTANTIATE_TEST_SUITE_P(Workers, PeakLoadTest,
+                         testing::Combine(testing::Values(60), testing::Bool()));
 // These take minutes to simulate. The night of unequal programs fails on its executor count, which
 // is about 3 per worker.
-INSTANTIATE_TEST_SUITE_P(DISABLED_Workers, PeakLoadTest, testing::Values(600, 1'000));
+INSTANTIATE_TEST_SUITE_P(DISABLED_Workers, PeakLoadTest,
+                         testing::Combine(testing::Values(600, 1'000), testing::Values(false)));
 
 TEST_P(PeakLoadTest, ShortRunsEndSoonAndCostTheNightNoExecutor) {
   constexpr size_t kRunCount = 4;
-  SimulatedCluster cluster({.worker_count = GetParam(), .coordinator = {.runs_checks = false}});
-  const size_t program_count = std::min<size_t>(50, GetParam() / 12);
+  SimulatedCluster cluster(make_cluster_options());
+  const size_t program_count = std::min<size_t>(50, get_worker_count() / 12);
   cluster.submit_run(
       std::vector(program_count, SimulatedProgram{kLargeProgram.model, {2}, 200'000, 300'000}));
   cluster.simulation.run_for(20'000);
@@ -61,7 +73,7 @@ TEST_P(PeakLoadTest, ShortRunsEndSoonAndCostTheNightNoExecutor) {
             << ", used_worker_count " << used_worker_count << "\n";
   EXPECT_LT(lost_us, 2 * daytime_us);
   EXPECT_LE(used_worker_count, 45);
-  EXPECT_EQ(night.started_executor_count, start_usage.started_executor_count);
+  EXPECT_LE(night.started_executor_count, start_usage.started_executor_count + checks_.get_count());
 
   const std::string run_id = cluster.submit_run({kDaytimeProgram});
   cluster.simulation.run_for(1'500);
@@ -70,13 +82,14 @@ TEST_P(PeakLoadTest, ShortRunsEndSoonAndCostTheNightNoExecutor) {
   std::cout << "failover_wait_ms " << failover_wait_ms << "\n";
   EXPECT_LT(failover_wait_ms, 15'000);
   cluster.simulation.run_for(1'000);
-  EXPECT_EQ(sum_usage(cluster, program_count).started_executor_count, night.started_executor_count);
+  EXPECT_LE(sum_usage(cluster, program_count).started_executor_count,
+            night.started_executor_count + checks_.get_count());
 }
 
 TEST_P(PeakLoadTest, ANightOfUnequalProgramsKeepsWorkersBusyOnFewExecutors) {
-  SimulatedCluster cluster({.worker_count = GetParam(), .coordinator = {.runs_checks = false}});
+  SimulatedCluster cluster(make_cluster_options());
   std::vector<SimulatedProgram> programs;
-  for (size_t index = 0; index < std::min<size_t>(50, GetParam() / 12); ++index) {
+  for (size_t index = 0; index < std::min<size_t>(50, get_worker_count() / 12); ++index) {
     const auto schedule_time_us =
         static_cast<int64_t>((index % 5 == 0 ? 20 : 1) * (6'000 + 500 * (index * 3 % 7)));
     programs.push_back({kLargeProgram.model, {2}, schedule_time_us, 300'000});
@@ -85,11 +98,11 @@ TEST_P(PeakLoadTest, ANightOfUnequalProgramsKeepsWorkersBusyOnFewExecutors) {
   expect_complete(report, programs.size() * kLargeCount);
   const ProgramUsage usage = sum_usage(cluster, programs.size());
   const double busy_share = static_cast<double>(usage.busy_time_us) / 1000 /
-                            static_cast<double>(GetParam() * get_wall_time_ms(report));
+                            static_cast<double>(get_worker_count() * get_wall_time_ms(report));
   std::cout << "wall_time_ms " << get_wall_time_ms(report) << ", busy_share " << busy_share
             << ", started_executor_count " << usage.started_executor_count << "\n";
   EXPECT_GT(busy_share, 0.95);
-  EXPECT_LT(usage.started_executor_count, 2 * GetParam());
+  EXPECT_LT(usage.started_executor_count, 2 * get_worker_count() + checks_.get_count());
 }
 
 TEST(PausedLeaderTest, StatusAnswersWithinASecond) {
