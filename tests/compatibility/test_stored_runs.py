@@ -18,15 +18,8 @@ from support.client import Client, run_heddle
 from support.etcd_data import open_etcd_data
 from support.local_cluster import start_cluster
 
-# Each release, with the last release that can execute its runs.
-EXECUTING_RELEASES = {
-    "e4369ce": "27a20d6",
-    "27a20d6": "27a20d6",
-    "f811b3c": "f811b3c",
-    "c361bf4": "c361bf4",
-    "e407710": "e407710",
-}
-RELEASES = list(EXECUTING_RELEASES)
+SEMANTICS_VERSIONS = {"e4369ce": 1, "27a20d6": 2, "f811b3c": 3, "c361bf4": 4, "e407710": 5}
+RELEASES = list(SEMANTICS_VERSIONS)
 LAST_RELEASE_WITH_METADATA_FILE = "27a20d6"
 REFERENCE_COUNT_KEY_PREFIX = "0x6E"  # "n" in the output of `ldb dump --hex`.
 
@@ -107,7 +100,7 @@ def test_run_of_other_rules_is_neither_resumed_nor_replayed(release, tmp_path):
     run_id = fixture["answers"]["list"]["runs"][0]["run_id"]
     for command in (["resume"], ["replay", "--prefix=root"]):
         message = client.run_command(*command, run_id, exit_codes=(2,)).stderr
-        assert f"release {EXECUTING_RELEASES[release]}" in message
+        assert f'--version says "semantics {SEMANTICS_VERSIONS[release]}"' in message
         assert "heddle export" in message
 
 
@@ -120,7 +113,7 @@ def test_report_of_other_rules_advises_only_commands_that_work(tmp_path):
     assert "heddle resume" not in text
     assert "heddle replay" not in text
     assert "heddle export" in text
-    assert "release c361bf4" in text
+    assert '--version says "semantics 4"' in text
 
 
 @pytest.mark.parametrize("release", RELEASES)

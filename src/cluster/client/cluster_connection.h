@@ -31,10 +31,9 @@ class ClusterConnection {
   // Retries kUnavailable on the next coordinator until options.timeout_ms has passed. The
   // coordinator may hold the request for `max_wait_ms`.
   template <typename MethodType>
-  void call_coordinator(const MethodType& method, typename MethodType::Request request,
+  void call_coordinator(const MethodType& method, const typename MethodType::Request& request,
                         Callback<typename MethodType::Response> on_response,
                         int64_t max_wait_ms = 0) {
-    request.set_protocol_version(kControlProtocolVersion);
     const auto call = std::make_shared<Call>(Call{
         method.path, request.SerializeAsString(), scope.get_time_ms() + options.timeout_ms,
         chain_callback<std::string>(on_response, [this, on_response](const std::string& bytes) {

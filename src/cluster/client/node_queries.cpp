@@ -87,8 +87,7 @@ void Client::get_cluster_status(Callback<ClusterStatus> on_status) {
     survey->status.storage_nodes = std::move(storage_nodes.get_value());
     on_answer(std::monostate{});
   });
-  v1::ClusterQuery query;
-  query.set_protocol_version(kControlProtocolVersion);
+  const v1::ClusterQuery query;
   for (size_t index = 0; index < names.size(); ++index) {
     survey->status.coordinators.push_back({names[index]});
     const auto on_response = [=](Result<v1::GetNodesResponse> response) {

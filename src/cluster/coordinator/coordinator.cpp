@@ -34,15 +34,13 @@ class Coordinator::Service {
         run_service_(loop, transport,
                      {ledger_, catalog_, runs_, scheduler_, stall_monitor_, storage_manager_,
                       housekeeper_, options_.check_storage}) {
-    serve_control_method(transport, kHeartbeatMethod,
-                         std::bind_front(&Service::handle_heartbeat, this));
-    serve_control_method(transport, kGetNodesMethod, std::bind_front(&Service::get_nodes, this));
-    serve_control_method(transport, kDrainWorkerMethod,
-                         std::bind_front(&Service::drain_worker, this));
-    serve_control_method(transport, kCountChangesMethod,
-                         std::bind_front(&Catalog::read_change_count, &catalog_));
-    serve_control_method(transport, kRefreshCatalogMethod,
-                         std::bind_front(&Service::refresh_catalog, this));
+    serve_method(transport, kHeartbeatMethod, std::bind_front(&Service::handle_heartbeat, this));
+    serve_method(transport, kGetNodesMethod, std::bind_front(&Service::get_nodes, this));
+    serve_method(transport, kDrainWorkerMethod, std::bind_front(&Service::drain_worker, this));
+    serve_method(transport, kCountChangesMethod,
+                 std::bind_front(&Catalog::read_change_count, &catalog_));
+    serve_method(transport, kRefreshCatalogMethod,
+                 std::bind_front(&Service::refresh_catalog, this));
   }
 
   CoordinatorStatus get_status() const {
@@ -95,8 +93,7 @@ class Coordinator::Service {
   }
 
   void announce_catalog_change(Transport& transport) const {
-    v1::ClusterQuery request;
-    request.set_protocol_version(kControlProtocolVersion);
+    const v1::ClusterQuery request;
     for (const std::string& name : options_.coordinator_names) {
       if (name == options_.node_name) continue;
       call_method(transport, name, kRefreshCatalogMethod, request,

@@ -111,22 +111,14 @@ v1::ListRunsResponse make_run_page(const Catalog& catalog, const v1::ListRunsReq
 
 }  // namespace
 
-void check_control_version(uint32_t version) {
-  if (version == kControlProtocolVersion) return;
-  throw Error(ErrorCode::kPermissionDenied,
-              fmt::format("the request has protocol version {}, but the coordinator speaks version "
-                          "{}; install the same Heddle version on all nodes and clients",
-                          version, kControlProtocolVersion));
-}
-
 RunService::RunService(EventLoop& loop, Transport& transport, RunServiceContext context)
     : transport_(transport), context_(context), scope_(loop) {
-  serve_control_method(transport, kSubmitRunMethod, std::bind_front(&RunService::submit_run, this));
+  serve_method(transport, kSubmitRunMethod, std::bind_front(&RunService::submit_run, this));
   serve_change(kCancelRunMethod, &RunService::cancel_run);
   serve_change(kResumeRunMethod, &RunService::resume_run);
   serve_change(kRemoveRunMethod, &RunService::remove_run);
-  serve_control_method(transport, kListRunsMethod, std::bind_front(&RunService::list_runs, this));
-  serve_control_method(transport, kGetRunMethod, std::bind_front(&RunService::get_run, this));
+  serve_method(transport, kListRunsMethod, std::bind_front(&RunService::list_runs, this));
+  serve_method(transport, kGetRunMethod, std::bind_front(&RunService::get_run, this));
 }
 
 v1::GetRunResponse RunService::make_run_response(const RunInfo& run) const {
@@ -185,7 +177,7 @@ void RunService::serve_change(const Method<v1::ChangeRunRequest, v1::ChangeOutco
     const RunInfo* run = context_.catalog.find_run(request.run_id());
     run != nullptr ? on_run(*run) : context_.catalog.read_run(request.run_id(), on_run);
   };
-  serve_control_method(transport_, method, authorize);
+  serve_method(transport_, method, authorize);
 }
 
 // The leader cancels such a run itself, and none is resumed, so every attempt has the same outcome.

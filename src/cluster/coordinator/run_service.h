@@ -19,20 +19,6 @@ struct RunServiceContext {
   EventLoop::Task check_storage;  // As in CoordinatorOptions.
 };
 
-// Throws kPermissionDenied unless `version` is kControlProtocolVersion.
-void check_control_version(uint32_t version);
-
-// As serve_method, with a check of the protocol version.
-template <typename MethodType>
-void serve_control_method(Transport& transport, const MethodType& method, auto handler) {
-  serve_method(transport, method,
-               [handler](typename MethodType::Request request,
-                         Callback<typename MethodType::Response> respond) {
-                 check_control_version(request.protocol_version());
-                 handler(std::move(request), std::move(respond));
-               });
-}
-
 class RunService {
  public:
   RunService(EventLoop& loop, Transport& transport, RunServiceContext context);

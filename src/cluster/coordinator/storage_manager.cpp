@@ -86,14 +86,13 @@ bool close_group(uint32_t number, StorageMap& map) {
 
 StorageManager::StorageManager(Transport& transport, StorageManagerContext context)
     : context_(context), scope_(context.ledger.get_loop()) {
-  serve_control_method(transport, kGetStorageMapMethod,
-                       std::bind_front(&StorageManager::get_map, this));
-  serve_control_method(transport, kJoinStorageGroupMethod,
-                       std::bind_front(&StorageManager::join_group, this));
-  serve_control_method(transport, kDrainStorageGroupMethod,
-                       [this, &transport](const auto& request, const auto& respond) {
-                         drain_group(transport.get_caller(), request, respond);
-                       });
+  serve_method(transport, kGetStorageMapMethod, std::bind_front(&StorageManager::get_map, this));
+  serve_method(transport, kJoinStorageGroupMethod,
+               std::bind_front(&StorageManager::join_group, this));
+  serve_method(transport, kDrainStorageGroupMethod,
+               [this, &transport](const auto& request, const auto& respond) {
+                 drain_group(transport.get_caller(), request, respond);
+               });
   scope_.post_task(kGroupManagementIntervalMs, [this] { manage_groups_periodically(); });
 }
 

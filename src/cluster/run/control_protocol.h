@@ -11,8 +11,6 @@
 
 namespace heddle {
 
-inline constexpr uint32_t kControlProtocolVersion = 4;
-
 // The longest time for which a coordinator holds a heartbeat.
 inline constexpr int64_t kHeartbeatIntervalMs = 1'000;
 inline constexpr int64_t kMaxReconnectBackoffMs = 1'000;

@@ -5,7 +5,7 @@
 
 namespace heddle {
 
-// Names the last release that executes programs with the scheduling rules `semantics_version`.
+// Describes the releases that execute programs with the scheduling rules `semantics_version`.
 std::string describe_release(uint32_t semantics_version);
 
 }  // namespace heddle

@@ -100,10 +100,6 @@ void validate_run(const RunInfo& run) {
 }
 
 std::string describe_release(uint32_t semantics_version) {
-  if (semantics_version <= 2) return "release 27a20d6";
-  if (semantics_version == 3) return "release f811b3c";
-  if (semantics_version == 4) return "release c361bf4";
-  if (semantics_version == 5) return "release e407710";
   return fmt::format("a release whose --version says \"semantics {}\"", semantics_version);
 }
 

@@ -14,8 +14,7 @@ constexpr int64_t kAnnouncementRetryDelayMs = 200;
 std::function<void(Callback<StorageMap>)> make_storage_map_reader(
     Transport& transport, std::vector<std::string> coordinator_names) {
   return [&transport, names = std::move(coordinator_names)](Callback<StorageMap> on_map) {
-    v1::ClusterQuery query;
-    query.set_protocol_version(kControlProtocolVersion);
+    const v1::ClusterQuery query;
     const auto state =
         std::make_shared<std::pair<size_t, Callback<StorageMap>>>(names.size(), std::move(on_map));
     const auto on_response = [state](Result<v1::GetStorageMapResponse> response) {
@@ -48,7 +47,6 @@ void GroupAnnouncer::announce_group() {
   };
   if (!is_caught_up_()) return retry();
   v1::JoinStorageGroupRequest request;
-  request.set_protocol_version(kControlProtocolVersion);
   request.set_group_number(group_.number);
   request.mutable_addresses()->insert(group_.addresses.begin(), group_.addresses.end());
   request.set_node_name(node_name_);

@@ -157,7 +157,6 @@ class Worker::Service final : public SlotObserver {
 
   v1::HeartbeatRequest build_heartbeat() {
     v1::HeartbeatRequest request;
-    request.set_protocol_version(kControlProtocolVersion);
     request.set_worker_name(options_.node_name);
     request.set_pool_name(options_.pool_name);
     request.set_incarnation(incarnation_);
