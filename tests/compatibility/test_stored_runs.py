@@ -18,7 +18,8 @@ from support.client import Client, run_heddle
 from support.etcd_data import open_etcd_data
 from support.local_cluster import start_cluster
 
-SEMANTICS_VERSIONS = {"e4369ce": 1, "27a20d6": 2, "f811b3c": 3, "c361bf4": 4, "e407710": 5}
+# Of the release that can execute the runs of each release.
+SEMANTICS_VERSIONS = {"e4369ce": 2, "27a20d6": 2, "f811b3c": 3, "c361bf4": 4, "e407710": 5}
 RELEASES = list(SEMANTICS_VERSIONS)
 LAST_RELEASE_WITH_METADATA_FILE = "27a20d6"
 REFERENCE_COUNT_KEY_PREFIX = "0x6E"  # "n" in the output of `ldb dump --hex`.
