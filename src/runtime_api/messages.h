@@ -152,6 +152,18 @@ enum class TimeControl : uint8_t {
   kFinishWork,
 };
 
+// Lets roots with different arguments share the program's start. The session's arguments contain
+// `placeholder`, and the program runs once up to the function `symbol_name`. Each root is forked
+// from there, with `text` over each copy of the placeholder. That is inexact if the program has
+// used the placeholder's value by then, so the result must not become a record.
+struct Substitution {
+  std::string symbol_name;
+  std::string placeholder;
+  std::string text;  // As long as `placeholder`. Only this may change within a session.
+
+  void visit_fields(auto& visit) { visit(symbol_name, placeholder, text); }
+};
+
 struct BatchRequest {
   std::vector<Prefix> prefixes;
   uint32_t time_budget_ms = 0;
@@ -170,6 +182,8 @@ struct BatchRequest {
   // process that has run the steps through the first thread creation. Later schedules may be forked
   // from it, until the session ends or a request lacks this flag.
   bool uses_checkpoint = false;
+  // For Mode::kReplay, with only the root. All requests of a session have a text, or none has.
+  Substitution substitution;
   // For a recovery run: the state in which each schedule starts. No memoizing mode applies it.
   CrashState initial_state;
   // Only the executor reads it. If set, a recovery run may take an earlier one's result.
@@ -179,7 +193,7 @@ struct BatchRequest {
   bool is_sampled() const { return sample.depth != 0 || !guide.steps.empty(); }
   void visit_fields(auto& visit) {
     visit(prefixes, time_budget_ms, trace_detail, sample, watched_addresses, guide, time_control,
-          tracks_control_plan, control_plan, uses_checkpoint, initial_state);
+          tracks_control_plan, control_plan, uses_checkpoint, substitution, initial_state);
   }
 };
 

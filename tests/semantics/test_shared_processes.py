@@ -69,3 +69,39 @@ def test_records_do_not_depend_on_earlier_programs(client, tmp_path):
         for reason in program["statistics"]["fallback_reasons"]
     ]
     assert "replay is faster" in causes
+
+
+MANY_CASES_SOURCE = r"""
+#include <gtest/gtest.h>
+#include <atomic>
+#include <thread>
+class Counter : public testing::TestWithParam<int> {};
+TEST_P(Counter, Increments) {
+  if (GetParam() % 10 == 3) GTEST_SKIP();
+  std::atomic<int> count = 0;
+  std::thread thread([&] { GetParam() == 17 ? count = count + 1 : ++count; });
+  ++count;
+  thread.join();
+  EXPECT_EQ(count, 2);
+}
+INSTANTIATE_TEST_SUITE_P(All, Counter, testing::Range(0, 30));
+"""
+
+
+def test_cases_that_share_their_registration_keep_their_own_results(client):
+    flags = ["-O0", "-lgtest_main", "-lgtest"]
+    binary = compile_text(MANY_CASES_SOURCE, "cases.cpp", flags=flags)
+    run = client.explore_program(binary, options=["--gtest", "--jobs=1"])
+    programs = run.report["programs"]
+    assert [index for index, program in enumerate(programs) if program["skipped"]] == [3, 13, 23]
+    assert [index for index, program in enumerate(programs) if program["bugs"]] == [17]
+    for index in (16, 17):
+        name = programs[index]["name"]
+        reference = client.explore_program(
+            binary, f"--gtest_filter=All/Counter.Increments/{index}", options=["--executor=replay"]
+        )
+        expected = [record | {"program": name} for record in reference.list_records()]
+        assert run.list_records(name) == expected
+    # The later passes do not replay the schedules of the earlier ones.
+    (reason,) = programs[16]["statistics"]["fallback_reasons"]
+    assert reason["schedule_count"] == programs[16]["schedule_count"] - 1

@@ -10,6 +10,7 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 target_link_libraries(heddle_executor PRIVATE PkgConfig::xxhash)
 
 heddle_add_component(cases
-  SOURCES cases/case_listing.cpp cases/catch2_adapter.cpp cases/doctest_adapter.cpp
-          cases/framework_detection.cpp cases/google_test_adapter.cpp cases/listing_adapter.cpp
+  SOURCES cases/case_listing.cpp cases/case_runner.cpp cases/catch2_adapter.cpp
+          cases/doctest_adapter.cpp cases/framework_detection.cpp cases/google_test_adapter.cpp
+          cases/listing_adapter.cpp
   LIBRARIES heddle_executor)

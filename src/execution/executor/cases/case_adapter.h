@@ -5,9 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "execution/executor/image_cache.h"
-#include "execution/program/program.h"
-#include "runtime_api/messages.h"
+#include "execution/executor/cases/case_runner.h"
 
 namespace heddle {
 
@@ -15,20 +13,6 @@ struct TestCase {
   std::string name;  // Such as "QueueTest.PushAndPop".
   Program program;
   bool is_skipped = false;  // The case skips itself in the root schedule.
-};
-
-// Runs the root schedules of commands in the sandbox. Thread-safe.
-class CaseRunner {
- public:
-  runtime_api::ScheduleResult run_root_schedule(Program program);
-  // Returns the output of `program` with further `arguments`. Throws kInvalidInput if it fails in
-  // another way than by its exit code, which is the number of cases for Catch2.
-  std::string read_listing(const Program& program, const std::vector<std::string>& arguments,
-                           bool checks_exit_code = false);
-
- private:
-  const TemporaryDirectory directory_;
-  ImageCache image_cache_{directory_.get_path(), ""};
 };
 
 // An adapter serves one program. Its methods throw kInvalidInput, and verify_case is thread-safe.

@@ -7,14 +7,8 @@
 
 #include "base/error.h"
 #include "base/text.h"
-#include "execution/executor/test_process.h"
 
 namespace heddle {
-namespace {
-
-constexpr uint32_t kMaxCapturedOutputBytes = 8 << 20;
-
-}  // namespace
 
 bool contains_text(std::string_view text, std::string_view part) {
   return text.find(part) != std::string_view::npos;
@@ -58,32 +52,6 @@ Lines remove_own_output(const std::string& listing, const std::string& empty_lis
     }
   }
   return split_lines(listing);
-}
-
-runtime_api::ScheduleResult CaseRunner::run_root_schedule(Program program) {
-  program.manifest.settings.max_output_bytes = kMaxCapturedOutputBytes;
-  program.manifest.settings.race_check = false;
-  const ImageCache::Entry entry = image_cache_.get_image(program);
-  entry.image.set_length(
-      ProgramImage::Length::kShort);  // A long case must not delay the submission.
-  return TestProcess(entry.image, runtime_api::Mode::kReplay)
-      .run_schedule({}, runtime_api::TraceDetail::kNone);
-}
-
-std::string CaseRunner::read_listing(const Program& program,
-                                     const std::vector<std::string>& arguments,
-                                     bool checks_exit_code) {
-  Program listing_program = add_arguments(program, arguments);
-  listing_program.manifest.settings.expects_failure = false;
-  runtime_api::ScheduleResult result = run_root_schedule(std::move(listing_program));
-  std::string failure = result.detail;
-  if (!result.findings.empty() &&
-      (checks_exit_code || result.findings.front().kind != Outcome::kExitCode)) {
-    failure = result.findings.front().message;
-  }
-  if (result.output.size() == kMaxCapturedOutputBytes) failure = "the list exceeds 8 MiB";
-  if (!failure.empty()) reject_binary(program, fmt::format("{} failed: {}", arguments[0], failure));
-  return std::move(result.output);
 }
 
 }  // namespace heddle

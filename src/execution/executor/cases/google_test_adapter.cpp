@@ -1,5 +1,7 @@
 #include <algorithm>
+#include <atomic>
 #include <functional>
+#include <map>
 #include <span>
 
 #include "execution/executor/cases/case_listing.h"
@@ -29,6 +31,11 @@ bool is_disabled_google_test(const std::string& name) {
 }
 
 constexpr const char* kGoogleTestFilterOption = "--gtest_filter=";
+// testing::UnitTest::Run, which follows the registration of all cases and reads the filter.
+constexpr const char* kGoogleTestRunSymbol = "_ZN7testing8UnitTest3RunEv";
+constexpr size_t kMinSharingCaseCount = 16;
+constexpr size_t kMinPlaceholderLength = 6;  // A shorter one could match other data.
+constexpr std::string_view kGoogleTestMainMark = "Running main() from ";
 constexpr std::string_view kGoogleTestStartMark = "[ RUN      ] ";
 constexpr std::string_view kGoogleTestEmptyMark = " 0 tests from 0 test ";
 
@@ -52,6 +59,44 @@ bool matches_google_test_filter(const std::string& filter, const std::string& na
                             [](char left, char right) { return left == '?' || left == right; });
 }
 
+// A case starts or skips itself early, so a long one is cut short.
+Program limit_length(Program program) {
+  constexpr uint32_t kMaxStepCount = 20'000;
+  constexpr uint64_t kMaxStepAccessCount = 50'000'000;
+  ScheduleSettings& settings = program.manifest.settings;
+  settings.max_steps = std::min(settings.max_steps, kMaxStepCount);
+  settings.max_step_accesses = std::min(settings.max_step_accesses, kMaxStepAccessCount);
+  return program;
+}
+
+struct CaseOutput {
+  bool has_started = false;
+  bool has_wrong_selection = false;
+  bool is_skipped = false;
+};
+
+CaseOutput parse_case_output(const std::string& text, const std::string& case_name) {
+  CaseOutput output;
+  bool has_skip_message = false;
+  for (const std::string& line : split_lines(text)) {
+    const bool is_start = contains_text(line, kGoogleTestStartMark);
+    output.has_wrong_selection |= (is_start && !line.ends_with("] " + case_name)) ||
+                                  contains_text(line, kGoogleTestEmptyMark);
+    output.has_started |= is_start;
+    has_skip_message |= line.ends_with(": Skipped");
+    // A global environment has skipped all cases.
+    output.is_skipped |= !output.has_started && has_skip_message &&
+                         line.ends_with("] Global test environment tear-down");
+    output.is_skipped |= contains_text(line, "[  SKIPPED ] ");
+  }
+  return output;
+}
+
+void keep_root_fingerprint(const runtime_api::ScheduleResult& root, TestCase& test_case) {
+  if (root.summary.status == runtime_api::ScheduleStatus::kExecuted && root.findings.empty())
+    test_case.program.manifest.root_fingerprint = root.summary.fingerprint;
+}
+
 class GoogleTestAdapter final : public CaseAdapter {
  public:
   GoogleTestAdapter(Program program, CaseRunner& runner)
@@ -70,6 +115,9 @@ class GoogleTestAdapter final : public CaseAdapter {
     includes_disabled_cases_ =
         std::ranges::any_of(names_, is_disabled_google_test) && runs_disabled_cases();
     if (!includes_disabled_cases_) std::erase_if(names_, is_disabled_google_test);
+    for (const std::string& name : names_) ++case_counts_by_length_[name.size()];
+    // A main function of the program's own may act on the filter's value.
+    can_share_start_ = contains_text(empty_listing_, kGoogleTestMainMark);
     return names_;
   }
 
@@ -89,6 +137,7 @@ class GoogleTestAdapter final : public CaseAdapter {
             std::to_string(std::ranges::count_if(std::span(names_).first(index), matches_filter));
       }
     }
+    if (matching_names.size() == 1 && run_from_shared_start(test_case, filter)) return test_case;
     // The program may have replaced the default printer, or failed earlier. A listing ignores
     // shards.
     if (!run_case(test_case) && list_names(test_case.program) != matching_names)
@@ -119,36 +168,34 @@ class GoogleTestAdapter final : public CaseAdapter {
            result.findings.size() != empty_result.findings.size();
   }
 
+  // Returns whether the root has started exactly `test_case`, and has not skipped it. Only the real
+  // command decides any other outcome. The cases with one length of `filter` share a start.
+  bool run_from_shared_start(TestCase& test_case, const std::string& filter) const {
+    if (!can_share_start_ || filter.size() < kMinPlaceholderLength ||
+        case_counts_by_length_.at(filter.size()) < kMinSharingCaseCount) {
+      return false;
+    }
+    // Two of its copies cannot overlap.
+    const std::string placeholder = "#" + std::string(filter.size() - 1, '~');
+    const runtime_api::ScheduleResult result =
+        runner_.run_substituted_root(limit_length(add_google_test_filter(program_, placeholder)),
+                                     {kGoogleTestRunSymbol, placeholder, filter});
+    const CaseOutput output = parse_case_output(result.output, test_case.name);
+    if (output.is_skipped) return false;
+    if (!output.has_started || output.has_wrong_selection) return can_share_start_ = false;
+    keep_root_fingerprint(result, test_case);
+    return true;
+  }
+
   // Sets `test_case.is_skipped`, and returns whether the output shows the start of the case.
   bool run_case(TestCase& test_case) const {
-    bool has_started = false;
-    bool has_skip_message = false;
-    // A case starts or skips itself early, so a long one is cut short.
-    constexpr uint32_t kMaxStepCount = 20'000;
-    constexpr uint64_t kMaxStepAccessCount = 50'000'000;
-    Program program = test_case.program;
-    ScheduleSettings& settings = program.manifest.settings;
-    settings.max_steps = std::min(settings.max_steps, kMaxStepCount);
-    settings.max_step_accesses = std::min(settings.max_step_accesses, kMaxStepAccessCount);
-    const runtime_api::ScheduleResult result = runner_.run_root_schedule(std::move(program));
-    for (const std::string& line : split_lines(result.output)) {
-      const bool is_start = contains_text(line, kGoogleTestStartMark);
-      if ((is_start && !line.ends_with("] " + test_case.name)) ||
-          contains_text(line, kGoogleTestEmptyMark)) {
-        reject_selection(test_case);
-      }
-      has_started |= is_start;
-      has_skip_message |= line.ends_with(": Skipped");
-      // A global environment has skipped all cases.
-      test_case.is_skipped |=
-          !has_started && has_skip_message && line.ends_with("] Global test environment tear-down");
-      test_case.is_skipped |= contains_text(line, "[  SKIPPED ] ");
-    }
-    if (result.summary.status == runtime_api::ScheduleStatus::kExecuted &&
-        result.findings.empty()) {
-      test_case.program.manifest.root_fingerprint = result.summary.fingerprint;
-    }
-    return has_started;
+    const runtime_api::ScheduleResult result =
+        runner_.run_root_schedule(limit_length(test_case.program));
+    const CaseOutput output = parse_case_output(result.output, test_case.name);
+    if (output.has_wrong_selection) reject_selection(test_case);
+    test_case.is_skipped = output.is_skipped;
+    keep_root_fingerprint(result, test_case);
+    return output.has_started;
   }
 
   const Program program_;
@@ -156,6 +203,8 @@ class GoogleTestAdapter final : public CaseAdapter {
   std::string empty_listing_;
   bool includes_disabled_cases_ = true;
   Lines names_;
+  std::map<size_t, size_t> case_counts_by_length_;  // Of the name.
+  mutable std::atomic<bool> can_share_start_ = false;
 };
 
 }  // namespace

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <functional>
 
 #include "runtime/guest/heap/block_pool.h"
 #include "runtime/guest/kernel/core/kernel_thread.h"
@@ -18,12 +17,20 @@
 namespace heddle::runtime {
 namespace {
 
-// Omits the pages that are unmapped, protected or zero. Reading all of a large sparse table would
-// cost more than the schedule, so after the first batch it also omits those that are not resident.
-uint64_t hash_range(AddressRange range, uint64_t hash) {
+// `bytes` has at most the size of a page.
+bool is_zero(std::string_view bytes) {
+  static constexpr std::array<char, kPageSize> kZeroPage{};
+  return bytes == std::string_view(kZeroPage.data(), bytes.size());
+}
+
+// Calls visit(index, address, bytes) for the part of `range` in each of its pages, with a copy of
+// those bytes. Omits the pages that are unmapped, protected or zero. Reading all of a large sparse
+// table would cost more than the schedule, so after the first batch it also omits those that are
+// not resident.
+void for_each_used_page(AddressRange range, auto visit) {
   constexpr size_t kBatchPageCount = 4096;
   std::array<uint8_t, kBatchPageCount> residency{};
-  std::array<uint8_t, kPageSize> bytes{};
+  std::array<char, kPageSize> buffer{};
   uint64_t page_index = 0;
   for (uint64_t page = range.begin & -kPageSize; page < range.end;
        page += kPageSize, ++page_index) {
@@ -34,14 +41,42 @@ uint64_t hash_range(AddressRange range, uint64_t hash) {
       if (page_index != 0) call_kernel(SYS_mincore, page, batch_bytes, residency.data());
     }
     const uint64_t begin = std::max(page, range.begin);
-    const uint64_t size = std::min(page + kPageSize, range.end) - begin;
+    const std::string_view bytes(buffer.data(), std::min(page + kPageSize, range.end) - begin);
     if ((residency[page_index % kBatchPageCount] & 1) != 0 &&
-        heddle_copy_or_fail(bytes.data(), to_pointer(begin), size) &&
-        std::any_of(bytes.data(), bytes.data() + size, std::identity())) {
-      hash = hash_bytes(bytes.data(), size, hash + page_index);
+        heddle_copy_or_fail(buffer.data(), to_pointer(begin), bytes.size()) && !is_zero(bytes)) {
+      visit(page_index, begin, bytes);
     }
   }
-  return hash;
+}
+
+// The memory that hash_guest_state describes.
+std::vector<AddressRange> list_state_ranges(uint64_t stack_pointer) {
+  std::vector<AddressRange> ranges;
+  const auto add_range = [&](uint64_t begin, uint64_t size) {
+    ranges.push_back({begin, begin + size});
+  };
+  for (const auto& objects : {list_program_objects(), list_standard_library_objects()}) {
+    for (const ProgramObject& object : objects)
+      std::ranges::copy(object.list_segments(PF_W), std::back_inserter(ranges));
+  }
+  const GuestThread& main_thread = get_guest_thread(0);
+  add_range(to_address(&main_thread), sizeof main_thread);
+  add_range(to_address(&guest_process), sizeof guest_process);
+  add_range(kHeaps.begin, main_thread.heap.unpooled_bytes);
+  for (uint32_t size_class = 0; size_class < kPooledClassCount; ++size_class) {
+    if (const uint64_t slot_count = main_thread.heap.classes[size_class].created_slot_count)
+      ranges.push_back(BlockPool(0, size_class).get_used_range(slot_count));
+  }
+  add_range(kLibcHeaps.begin, main_thread.heap.libc_bytes);
+  add_range(kHugePageHeaps.begin, main_thread.heap.huge_page_bytes);
+  add_range(kAnonymousMappings.begin, main_thread.heap.used_mapping_bytes);
+  add_range(kKernelArenas.begin,
+            align_up(sizeof(KernelThread), kPageSize) + get_kernel_thread(0).used_bytes);
+  ranges.insert(ranges.end(), {get_placed_mappings(), get_main_tls_range()});
+  if (const AddressRange stack = get_stack_range(0); stack.contains(stack_pointer)) {
+    ranges.push_back({stack_pointer, stack.end});
+  }
+  return ranges;
 }
 
 }  // namespace
@@ -62,35 +97,28 @@ void remove_process_randomness() {
 
 uint64_t hash_guest_state(const Context& main_context) {
   uint64_t hash = hash_bytes(&main_context, sizeof main_context);
-  const auto add_range = [&](uint64_t begin, uint64_t size) {
-    hash = hash_range({begin, begin + size}, hash);
-  };
-  for (const auto& objects : {list_program_objects(), list_standard_library_objects()}) {
-    for (const ProgramObject& object : objects) {
-      for (const AddressRange& data : object.list_segments(PF_W))
-        add_range(data.begin, data.size());
-    }
-  }
-  const GuestThread& main_thread = get_guest_thread(0);
-  add_range(to_address(&main_thread), sizeof main_thread);
-  add_range(to_address(&guest_process), sizeof guest_process);
-  add_range(kHeaps.begin, main_thread.heap.unpooled_bytes);
-  for (uint32_t size_class = 0; size_class < kPooledClassCount; ++size_class) {
-    if (const uint64_t slot_count = main_thread.heap.classes[size_class].created_slot_count)
-      hash = hash_range(BlockPool(0, size_class).get_used_range(slot_count), hash);
-  }
-  add_range(kLibcHeaps.begin, main_thread.heap.libc_bytes);
-  add_range(kHugePageHeaps.begin, main_thread.heap.huge_page_bytes);
-  add_range(kAnonymousMappings.begin, main_thread.heap.used_mapping_bytes);
-  add_range(kKernelArenas.begin,
-            align_up(sizeof(KernelThread), kPageSize) + get_kernel_thread(0).used_bytes);
-  for (const AddressRange& range : {get_placed_mappings(), get_main_tls_range()}) {
-    add_range(range.begin, range.size());
-  }
-  if (const AddressRange stack = get_stack_range(0); stack.contains(main_context.rsp)) {
-    add_range(main_context.rsp, stack.end - main_context.rsp);
+  for (const AddressRange& range : list_state_ranges(main_context.rsp)) {
+    for_each_used_page(range, [&](uint64_t index, uint64_t /*address*/, std::string_view bytes) {
+      hash = hash_bytes(bytes.data(), bytes.size(), hash + index);
+    });
   }
   return hash;
+}
+
+std::vector<uint64_t> find_guest_text(std::string_view text) {
+  std::vector<uint64_t> addresses;
+  std::string candidate(text.size(), 0);  // It may continue on the next page.
+  for (const AddressRange& range : list_state_ranges(0)) {
+    for_each_used_page(range, [&](uint64_t /*index*/, uint64_t address, std::string_view bytes) {
+      for (size_t offset = 0; (offset = bytes.find(text.front(), offset)) != bytes.npos; ++offset) {
+        if (heddle_copy_or_fail(candidate.data(), to_pointer(address + offset), text.size()) &&
+            candidate == text) {
+          addresses.push_back(address + offset);
+        }
+      }
+    });
+  }
+  return addresses;
 }
 
 }  // namespace heddle::runtime

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
+#include <vector>
 
 #include "runtime/abi/transitions.h"
 
@@ -15,5 +17,8 @@ void remove_process_randomness();
 // Hashes the variables of the program and of the standard libraries, and main's registers, stack,
 // TLS, heap, mappings and files. Call while main is the only thread that has run.
 uint64_t hash_guest_state(const Context& main_context);
+
+// Returns the addresses of the non-empty `text` in the same memory, apart from the stack.
+std::vector<uint64_t> find_guest_text(std::string_view text);
 
 }  // namespace heddle::runtime

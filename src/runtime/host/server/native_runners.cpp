@@ -11,6 +11,7 @@
 #include "runtime/guest/kernel/faults/crash_points.h"
 #include "runtime/guest/state.h"
 #include "runtime/host/detect/conflict_monitor.h"
+#include "runtime/host/machine/native/breakpoint.h"
 #include "runtime/host/machine/native/debug_machine.h"
 #include "runtime/host/machine/native/helpers.h"
 #include "runtime/host/machine/native/signals.h"
@@ -52,7 +53,7 @@ class SingleScheduleRunner : public ScheduleRunner, public StepObserver {
     if (request.tracks_control_plan ||
         !run_sequential_steps(scheduler_, request.trace_detail, result, prefix))
       return false;
-    if (prefix.empty() && !is_recovery)
+    if (prefix.empty() && !is_recovery && request.substitution.text.empty())
       result.initial_state_hash = hash_guest_state(scheduler_.get_thread(0).context);
     return true;
   }
@@ -239,22 +240,24 @@ class ReplayRunner : public ScheduleRunner {
   std::vector<uint64_t> watched_pages_;
 };
 
-// Adds BatchRequest::uses_checkpoint. A test framework's start is most of a small case, and this
-// runs it once. Any schedule that the checkpoint cannot finish runs from the start.
+// Adds BatchRequest::uses_checkpoint and substitution. A test framework's start is most of a small
+// case, and this runs it once. Any schedule that the checkpoint cannot finish runs from the start.
 class CheckpointingRunner final : public ReplayRunner<SingleScheduleRunner<NativeMachine>> {
  public:
   using ReplayRunner::ReplayRunner;
 
   void run_schedule(const Prefix& prefix, const runtime_api::BatchRequest& request,
                     runtime_api::ScheduleResult& result) override {
+    if (!request.substitution.text.empty()) {
+      result = run_substituted_root(request);
+      return;
+    }
     if (!request.uses_checkpoint || prefix.empty()) end_session();
     if (request.uses_checkpoint && prefix.empty()) start_checkpoint(request);
     if (checkpoint_id_ > 0 && (prefix.empty() || prefix.front().step >= status_.step_count)) {
       ChildReport report;
-      const bool has_report = (prefix.empty() || runtime_api::send_message(socket_, prefix)) &&
-                              runtime_api::receive_message(socket_, report);
-      if (!has_report || !runtime_api::receive_message(socket_, status_)) end_session();
-      if (has_report && report.suspect_pages.empty()) {
+      if (receive_report(prefix.empty() || runtime_api::send_message(socket_, prefix), report) &&
+          report.suspect_pages.empty()) {
         result = std::move(report.result);
         return;
       }
@@ -281,45 +284,75 @@ class CheckpointingRunner final : public ReplayRunner<SingleScheduleRunner<Nativ
     uint64_t cpu_time_us = 0;
   };
 
+  bool receive_report(bool is_requested, ChildReport& report) {
+    const bool has_report = is_requested && runtime_api::receive_message(socket_, report);
+    if (!has_report || !runtime_api::receive_message(socket_, status_)) end_session();
+    return has_report;
+  }
+
   void start_checkpoint(const runtime_api::BatchRequest& request) {
     checkpoint_id_ = fork_connected_child(socket_);
     if (checkpoint_id_ != 0) return;
     auto& runner = prepare_child_runner();
     const TimestampCounterTrap trap;
     ChildReport report;
-    const bool can_continue = runner.run_first_steps({}, request, report.result);
-    rusage usage{};
-    call_kernel(SYS_getrusage, RUSAGE_SELF, &usage);
     Prefix prefix;
-    if (can_continue && runner.can_fork() && usage.ru_maxrss <= kMaxCheckpointKib) {
-      prefix = fork_schedules(runner.get_step_count());
-      // A child inherits neither of these.
-      start_watchdog();
-      intercept_system_calls();
-    }
+    if (runner.run_first_steps({}, request, report.result)) fork_schedules(runner, prefix);
     if (!prefix.empty()) report.result.initial_state_hash = 0;
     runner.run_other_steps(prefix, request, report.result);
     send_report(report);
   }
 
-  // Forks a child for the root and for each prefix that arrives, and returns that prefix in it.
-  static Prefix fork_schedules(uint32_t step_count) {
+  runtime_api::ScheduleResult run_substituted_root(const runtime_api::BatchRequest& request) {
+    const bool is_first = checkpoint_id_ <= 0;
+    if (is_first) start_substituting_checkpoint(request);
+    ChildReport report;
+    if (!receive_report(is_first || runtime_api::send_message(socket_, request.substitution.text),
+                        report)) {
+      return {{.status = runtime_api::ScheduleStatus::kFailed}, "the checkpoint has ended"};
+    }
+    return std::move(report.result);
+  }
+
+  void start_substituting_checkpoint(const runtime_api::BatchRequest& request) {
+    checkpoint_id_ = fork_connected_child(socket_);
+    if (checkpoint_id_ != 0) return;
+    const runtime_api::Substitution& substitution = request.substitution;
+    auto& runner = prepare_child_runner();
+    set_breakpoint(substitution.symbol_name, [&] {
+      const std::vector<uint64_t> addresses = find_guest_text(substitution.placeholder);
+      std::string text = substitution.text;
+      fork_schedules(runner, text);
+      for (const uint64_t address : addresses)
+        heddle_copy_or_fail(to_pointer(address), text.data(), text.size());
+    });
+    ChildReport report;
+    runner.run_schedule({}, request, report.result);
+    send_report(report);
+  }
+
+  // Forks a child for `message` and for each further one that arrives, and returns in that child.
+  // Returns at once if `runner` cannot be a checkpoint.
+  static void fork_schedules(const SingleScheduleRunner<NativeMachine>& runner, auto& message) {
+    rusage usage{};
+    call_kernel(SYS_getrusage, RUSAGE_SELF, &usage);
+    if (!runner.can_fork() || usage.ru_maxrss > kMaxCheckpointKib) return;
     const itimerval no_timer{};
     call_kernel(SYS_setitimer, ITIMER_PROF, &no_timer, 0);
-    for (Prefix prefix;;) {
-      const int64_t child = call_kernel(SYS_clone, SIGCHLD, 0);
-      if (child == 0) {
-        call_kernel(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
-        return prefix;
-      }
+    while (const int64_t child = call_kernel(SYS_clone, SIGCHLD, 0)) {
       int status = 0;
       if (child < 0 || call_kernel(SYS_wait4, child, &status, 0, 0) != child || status != 0 ||
-          !runtime_api::send_message(runtime_api::kControlDescriptor,
-                                     CheckpointStatus{step_count, get_cpu_time_us()}) ||
-          !runtime_api::receive_message(runtime_api::kControlDescriptor, prefix)) {
+          !runtime_api::send_message(
+              runtime_api::kControlDescriptor,
+              CheckpointStatus{runner.get_step_count(), get_cpu_time_us()}) ||
+          !runtime_api::receive_message(runtime_api::kControlDescriptor, message)) {
         exit_process(0);
       }
     }
+    // A child inherits none of these.
+    call_kernel(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
+    start_watchdog();
+    intercept_system_calls();
   }
 
   int64_t checkpoint_id_ = 0;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "runtime/abi/libc_calls.h"
+#include "runtime/host/machine/native/breakpoint.h"
 #include "runtime/host/machine/native/segment.h"
 #include "runtime/host/machine/native/shadow_faults.h"
 #include "runtime/host/machine/native/timestamp_counter.h"
@@ -62,6 +63,7 @@ void handle_fault(int signal, siginfo_t* information, void* signal_context) {
   if (signal == SIGTRAP && information->si_code == TRAP_TRACE) {
     return check_single_step(*static_cast<ucontext_t*>(signal_context));
   }
+  if (signal == SIGTRAP && handle_breakpoint(instruction)) return;
   if (signal == SIGSEGV && information->si_code == SI_KERNEL &&
       kGuestMemory.contains(registers[REG_RSP]) && redirect_timestamp_counter(registers)) {
     return;
