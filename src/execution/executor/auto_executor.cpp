@@ -37,12 +37,7 @@ AutoExecutor::AutoExecutor(const ProgramImage& image,
 
 std::vector<Execution> AutoExecutor::execute_schedules(std::span<const Prefix> prefixes,
                                                        uint32_t time_budget_ms) {
-  if (!select_memoization()) {
-    std::vector<Execution> executions = replay_.execute_schedules(prefixes, time_budget_ms);
-    deferred_count_ += executions.size();
-    for (Execution& execution : executions) execution = mark_fallback(std::move(execution));
-    return executions;
-  }
+  if (!select_memoization()) return replay_schedules(prefixes, time_budget_ms);
   if (prefixes.front().empty()) return {replay_.get_root_execution()};
 
   prefixes =
@@ -69,6 +64,28 @@ std::vector<Execution> AutoExecutor::execute_schedules(std::span<const Prefix> p
   };
   // The replays have a time budget of their own, since stopping discards memoized results.
   batch_limiter_.finish_results(results.size(), time_budget_ms, finish_result);
+  return executions;
+}
+
+// Each pass walks through the schedules of the earlier ones. While the memoizer is deferred, those
+// come from deferred_records_, as they would otherwise come from its cache.
+std::vector<Execution> AutoExecutor::replay_schedules(std::span<const Prefix> prefixes,
+                                                      uint32_t time_budget_ms) {
+  const bool is_deferred = state_ == State::kUnchecked;
+  if (is_deferred) {
+    const auto is_known = [&](const Prefix& prefix) { return deferred_records_.contains(prefix); };
+    if (is_known(prefixes.front())) return {{deferred_records_.at(prefixes.front())}};
+    prefixes = {prefixes.begin(), std::ranges::find_if(prefixes, is_known)};
+  }
+  std::vector<Execution> executions = replay_.execute_schedules(prefixes, time_budget_ms);
+  deferred_count_ += executions.size();
+  for (Execution& execution : executions) {
+    const Record& record = execution.record;
+    // A record with findings may need an output, which depends on the other examples.
+    if (is_deferred && record.findings.empty() && !record.divergence && !record.blocked_cause)
+      deferred_records_.emplace(record.prefix, record);
+    execution = mark_fallback(std::move(execution));
+  }
   return executions;
 }
 
@@ -103,9 +120,9 @@ bool AutoExecutor::select_memoization() {
 }
 
 bool AutoExecutor::is_memoizer_deferred() {
-  if (!costs_.compares_cpu_times || deferred_count_ >= kMaxDeferredCount ||
-      !replay_.reuses_process())
-    return false;
+  if (!costs_.compares_cpu_times || deferred_count_ >= kMaxDeferredCount) return false;
+  const bool is_test_case = image_.get_manifest().root_fingerprint != 0;
+  if (!is_test_case && !replay_.reuses_process()) return false;
   replay_.set_checkpoint_use(true);
   const Record& root = replay_.get_root_execution().record;
   size_t child_count = 0;

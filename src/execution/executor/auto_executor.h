@@ -9,6 +9,7 @@
 // from a checkpoint.
 #pragma once
 
+#include <map>
 #include <random>
 #include <string>
 
@@ -37,6 +38,8 @@ class AutoExecutor final : public Executor {
  private:
   enum class State { kUnchecked, kMemoizing, kReplaying };
 
+  std::vector<Execution> replay_schedules(std::span<const Prefix> prefixes,
+                                          uint32_t time_budget_ms);
   bool select_memoization();
   bool is_memoizer_deferred();
   void check_root();
@@ -55,6 +58,7 @@ class AutoExecutor final : public Executor {
   TestProcess memoizer_;
   MemoizerTimer memoizer_timer_;
   size_t deferred_count_ = 0;  // The schedules that were replayed before check_root.
+  std::map<Prefix, Record> deferred_records_;  // Those of them that have passed.
   State state_ = State::kUnchecked;
   MemoizationCosts costs_;
   FallbackReason fallback_reason_;  // Of the last replayed schedule.
