@@ -128,6 +128,55 @@ def test_atomic_read_of_unwritten_bytes(client, tmp_path, initialization, access
         assert list_bugs(comparison.run.get_program(name)) == expected
 
 
+SPECULATIVE_LOAD = """
+    #include "test_threads.h"
+    static atomic_int top, version, *_Atomic elements;
+    static void steal_element(void) {
+      int index = top;
+      int element = atomic_load(&elements)[index];
+      atomic_thread_fence(memory_order_seq_cst);
+      if (VALIDATION) assert(element == 1);
+    }
+    static void pop_and_grow(void) {
+      ++top;
+      atomic_int* grown = malloc(2 * sizeof *grown);
+      grown[1] = 1;
+      elements = grown;
+    }
+    int main(int argument_count, char** arguments) {
+      static atomic_int initial[] = {1, 1};
+      elements = initial;
+      if (argument_count > 1) start_thread(steal_element), pop_and_grow(), exit(0);
+      RUN_THREADS(steal_element, pop_and_grow);
+    }"""
+
+
+@pytest.mark.parametrize(
+    ("validation", "rule", "is_bug"),
+    [
+        ("atomic_compare_exchange_strong(&top, &index, index)", "", False),
+        ("atomic_compare_exchange_weak(&top, &index, index + version)", "", False),
+        ("atomic_compare_exchange_strong(&version, &(int){0}, 1) && 0", "", True),
+        ("atomic_compare_exchange_strong(&top, &element, 1) && 0", "", True),
+        ("top == index", "", True),
+        ("top == index", "race:steal_element", True),
+        ("top == index", "uninitialized:steal_element", False),
+    ],
+    ids=["strong", "weak", "success", "compared", "load", "race_rule", "uninitialized_rule"],
+)
+def test_speculative_load_of_unwritten_bytes(client, tmp_path, validation, rule, is_bug):
+    binary = compile_text(SPECULATIVE_LOAD.replace("VALIDATION", validation))
+    (tmp_path / "rules").write_text(rule)
+    entries = [{"name": "joined", "command": [binary], "suppressions": "rules"}]
+    if validation.endswith("index)"):  # The process may exit before the compare-exchange.
+        entries.append({"name": "running", "command": [binary, "exit"], "bound": 3})
+    comparison = compare_executors(client, tmp_path, entries)
+    for name in (entry["name"] for entry in entries):
+        comparison.check_program(name)
+        expected = {("uninitialized_read", "program.c:6")} if is_bug else set()
+        assert list_bugs(comparison.run.get_program(name)) == expected, name
+
+
 @pytest.mark.parametrize(
     "statement",
     [

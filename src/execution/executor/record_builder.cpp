@@ -90,6 +90,7 @@ RecordBuilder::RecordBuilder(Symbolizer& symbolizer, const Manifest& manifest,
   for (const std::string& rule : suppressions_) {
     if (is_race_rule(rule)) race_rules_.push_back(rule);
     if (rule.starts_with(kLeakRule)) leak_rules_.push_back(rule);
+    if (rule.starts_with(kUninitializedRule)) uninitialized_rules_.push_back(rule);
   }
 }
 
@@ -107,6 +108,7 @@ bool RecordBuilder::matches_site(const std::string& rule, const runtime_api::Fin
 
 std::string RecordBuilder::find_suppression(const runtime_api::RawFinding& raw) {
   if (raw.kind == Outcome::kMemoryLeak) return find_matching_rule(leak_rules_, raw);
+  if (raw.kind == Outcome::kUninitializedRead) return find_matching_rule(uninitialized_rules_, raw);
   if (!is_conflict_outcome(raw.kind) || corrupts_heap(raw)) return "";
   const bool is_unsanitized =
       raw.kind == Outcome::kDataRace &&

@@ -60,6 +60,7 @@ class RecordBuilder {
   const std::vector<std::string>& suppressions_;
   std::vector<std::string> race_rules_;
   std::vector<std::string> leak_rules_;
+  std::vector<std::string> uninitialized_rules_;
   ControlSchedules control_schedules_;
   std::unordered_map<std::string, ResolvedFinding> findings_by_encoding_;
   // By the stack and the object of a site, and then by the rule.

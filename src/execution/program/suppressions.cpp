@@ -16,10 +16,10 @@
 namespace heddle {
 namespace {
 
-// The types after the first five concern reports that only ThreadSanitizer makes. They are
+// The types after the first six concern reports that only ThreadSanitizer makes. They are
 // accepted so that one file serves both tools.
 constexpr auto kRuleTypes = std::to_array<std::string_view>(
-    {kRaceRule, kTopFrameRaceRule, kTimingRule, kFaultRule, kLeakRule,
+    {kRaceRule, kTopFrameRaceRule, kTimingRule, kFaultRule, kLeakRule, kUninitializedRule,
      "called_from_lib:", "deadlock:", "mutex:", "signal:", "thread:"});
 
 // Functions that share their code, so that a stack has only one of the names.
@@ -97,7 +97,8 @@ std::vector<std::string> parse_suppressions(std::string_view text, std::string_v
     if (std::ranges::none_of(kRuleTypes, has_type)) {
       throw Error(ErrorCode::kInvalidInput,
                   fmt::format("{}:{}: {} is not a suppression rule; write race:PATTERN, "
-                              "race_top:PATTERN, leak:PATTERN, timing:PATTERN or fault:PATTERN",
+                              "race_top:PATTERN, leak:PATTERN, uninitialized:PATTERN, "
+                              "timing:PATTERN or fault:PATTERN",
                               file_name, line_number, quote_text(line)));
     }
     rules.insert(line);
@@ -113,7 +114,8 @@ bool matches_suppression(std::string_view rule, std::span<const Frame> stack,
                          std::string_view variable_name) {
   const std::string_view pattern = rule.substr(rule.find(':') + 1);
   const bool is_top_rule = rule.starts_with(kTopFrameRaceRule);
-  if (!is_race_rule(rule) && !rule.starts_with(kLeakRule)) return false;
+  if (!is_race_rule(rule) && !rule.starts_with(kLeakRule) && !rule.starts_with(kUninitializedRule))
+    return false;
   return std::ranges::any_of(list_top_frames(stack), std::bind_front(matches_frame, pattern)) ||
          (!is_top_rule &&
           (matches_pattern(pattern, variable_name) || matches_stack(pattern, stack)));

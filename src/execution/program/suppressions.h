@@ -26,6 +26,8 @@ inline constexpr std::string_view kTimingRule = "timing:";
 inline constexpr std::string_view kFaultRule = "fault:";
 // As in LeakSanitizer, it matches the stack of the allocation.
 inline constexpr std::string_view kLeakRule = "leak:";
+// It matches the stack of an uninitialized read.
+inline constexpr std::string_view kUninitializedRule = "uninitialized:";
 
 inline constexpr std::string_view kRaceRule = "race:";
 inline constexpr std::string_view kTopFrameRaceRule = "race_top:";
@@ -39,7 +41,7 @@ std::vector<std::string> parse_suppressions(std::string_view text, std::string_v
 // Whether `rule` has a type that applies to races.
 bool is_race_rule(std::string_view rule);
 
-// Whether `rule` suppresses a leak, race or use after free in which one site has the frames `stack`
+// Whether `rule` suppresses a finding of its type in which one site has the frames `stack`
 // and touches the global variable `variable_name`, which may be empty.
 bool matches_suppression(std::string_view rule, std::span<const Frame> stack,
                          std::string_view variable_name);

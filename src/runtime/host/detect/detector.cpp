@@ -194,12 +194,26 @@ void Detector::check_initialization(ThreadId thread, AddressRange range, const C
       find_allocation(range.begin) == nullptr) {
     return;
   }
-  const std::string description = "atomic read of " + format_byte_count(range.size());
-  report_findings(context, [&] {
-    reporter_.add_single_finding(
-        Outcome::kUninitializedRead, description + " of the heap that no store has written",
-        stacks_.find_stack_index(thread, context), {thread, description, range.begin});
-  });
+  const uint32_t stack_index = stacks_.find_stack_index(thread, context);
+  for (const PendingRead& read : pending_reads_[thread]) {
+    if (read.stack_index == stack_index) return;
+  }
+  pending_reads_[thread].push_front(
+      undo_log_, {range.begin, static_cast<uint32_t>(range.size()), stack_index});
+  undo_log_.modify(pending_readers_).insert(thread);
+  notify_debugger(heddle_on_failure, context);
+}
+
+void Detector::resolve_pending_reads(ThreadId thread, bool are_discarded) {
+  undo_log_.modify(pending_readers_).erase(thread);
+  const UndoList<PendingRead> reads = std::exchange(undo_log_.modify(pending_reads_[thread]), {});
+  if (are_discarded) return;
+  for (const PendingRead& read : reads) {
+    const std::string description = "atomic read of " + format_byte_count(read.size);
+    reporter_.add_single_finding(Outcome::kUninitializedRead,
+                                 description + " of the heap that no store has written",
+                                 read.stack_index, {thread, description, read.address});
+  }
 }
 
 void Detector::add_leak(AddressRange bytes, const GranuleAllocation& allocation) {

@@ -11,6 +11,7 @@
 #include "runtime/host/detect/race_reporter.h"
 #include "runtime/host/detect/stack_lifetime.h"
 #include "runtime/host/detect/stack_reader.h"
+#include "runtime/host/support/undo_list.h"
 
 namespace heddle::runtime {
 
@@ -74,8 +75,13 @@ class Detector {
   // `kind` is kAllocate, kWrite or kFree for whole pages, or kUseAfterFree for a double free.
   void add_heap_event(const Accessor& accessor, AccessKind kind, AddressRange range,
                       const Context& context);
-  // Call this before add_atomic_access if an atomic operation reads only kUninitializedByte.
+  // Call this before add_atomic_access if an atomic operation reads only kUninitializedByte. If no
+  // store has written the bytes, the read is pending: it may be speculative, as in a Chase-Lev
+  // deque.
   void check_initialization(ThreadId thread, AddressRange range, const Context& context);
+  const ThreadSet& get_pending_readers() const { return pending_readers_; }
+  // Makes the pending reads of `thread` findings, unless `are_discarded`.
+  void resolve_pending_reads(ThreadId thread, bool are_discarded);
   // Returns the last allocation of the granule at `address`. Returns null, and makes the granule a
   // suspect, if the schedule may have allocated it while it was not watched.
   const GranuleAllocation* find_allocation(uint64_t address);
@@ -96,6 +102,7 @@ class Detector {
   void check_ended_thread(ThreadId thread);
   // A new thread gets the number `thread`, and so its stack and TLS.
   void reset_thread(ThreadId thread) {
+    if (pending_readers_.contains(thread)) resolve_pending_reads(thread, false);
     undo_log_.modify(areas_[thread]) = {};
     undo_log_.modify(ignore_depths_[thread]) = 0;
   }
@@ -129,6 +136,12 @@ class Detector {
     ThreadId tls_successor = 0;                   // Of the last transfer_tls, or 0.
   };
 
+  struct PendingRead {
+    uint64_t address;
+    uint32_t size;
+    uint32_t stack_index;
+  };
+
   void update_frames(ThreadId thread, const Context& context);
   void check_lifetime_end(ThreadId owner, const ThreadArea& area, AddressRange range,
                           const Context& context);
@@ -159,6 +172,8 @@ class Detector {
   GranuleSet watched_;
   GranuleSet unwatched_suspects_;
   AllocationHistory allocations_{undo_log_};
+  ThreadSet pending_readers_;
+  std::array<UndoList<PendingRead>, kMaxThreadCount> pending_reads_;
   GranuleSet watched_from_start_;
   std::vector<uint64_t> allocation_suspects_;
 };

@@ -314,9 +314,20 @@ ThreadId find_signal_poller(const Scheduler& scheduler) {
   return ThreadSet::kEnd;
 }
 
+// A compare-exchange that has not run might have failed, so the reads before it are uncertain.
+void resolve_pending_reads(Scheduler& scheduler) {
+  Detector& detector = scheduler.get_detector();
+  for (ThreadId thread : ThreadSet(detector.get_pending_readers())) {
+    const RequestHeader& header = scheduler.get_thread(thread).request.header;
+    detector.resolve_pending_reads(thread,
+                                   header.service == Service::kNone &&
+                                       header.operation == OperationKind::kAtomicCompareExchange);
+  }
+}
+
 }  // namespace
 
-void describe_ending(const Scheduler& scheduler, runtime_api::ScheduleResult& result) {
+void describe_ending(Scheduler& scheduler, runtime_api::ScheduleResult& result) {
   const auto add_finding = [&](Outcome kind, std::string message) {
     result.findings.push_back({kind, std::move(message), "", list_waiting_threads(scheduler)});
   };
@@ -353,6 +364,7 @@ void describe_ending(const Scheduler& scheduler, runtime_api::ScheduleResult& re
     add_finding(Outcome::kHang, "livelock: all threads spin or are blocked");
   }
 
+  resolve_pending_reads(scheduler);
   const std::vector<RawFinding>& findings = scheduler.get_detector().get_findings();
   const bool has_ending_finding = !result.findings.empty();
   result.findings.insert(result.findings.end(), findings.begin(), findings.end());

@@ -27,6 +27,16 @@ bool reads_heap_pattern(const RequestHeader& header, Word value) {
          value == kPattern >> 8 * (sizeof(Word) - header.size);
 }
 
+// A thread discards what it has loaded before a compare-exchange that fails, unless the
+// uninitialized bytes are what it compares.
+bool is_failed_validation(const Operation& operation, Word old_state) {
+  const Request& request = operation.request;
+  return request.header.operation == OperationKind::kAtomicCompareExchange &&
+         operation.access_kind == AccessKind::kAtomicRead &&
+         !reads_heap_pattern(request.header, old_state) &&
+         !reads_heap_pattern(request.header, request.operand);
+}
+
 }  // namespace
 
 Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* step) {
@@ -161,6 +171,10 @@ void OperationExecutor::check_access(const Operation& operation, Word old_state,
   if (static_cast<uint8_t>(old_state) == kUninitializedByte &&
       reads_heap_pattern(operation.request.header, old_state)) [[unlikely]] {
     state_.detector.check_initialization(thread, range, state_.threads[thread].context);
+  }
+  if (state_.detector.get_pending_readers().contains(thread) && kind != OperationKind::kAtomicLoad)
+      [[unlikely]] {
+    state_.detector.resolve_pending_reads(thread, is_failed_validation(operation, old_state));
   }
   state_.sync.happens_before.call_with_clock(thread, clock, [&] {
     state_.detector.add_atomic_access(accessor, operation.access_kind, range,
