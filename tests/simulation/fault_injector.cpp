@@ -59,6 +59,7 @@ void FaultInjector::enable_worker_turnover() {
 void FaultInjector::target_catch_up() {
   targets_catch_up_ = true;
   enabled_faults_ = {&FaultInjector::lose_disk_while_peer_lags};
+  if (simulation_.draw_boolean(0.7)) lose_disk_while_peer_lags();  // Before the first run.
 }
 
 void FaultInjector::schedule_fault() {
@@ -279,13 +280,18 @@ void FaultInjector::lose_disk_while_peer_lags() {
   std::rotate(names.begin(), names.begin() + simulation_.draw_integer(0, std::ssize(names) - 1),
               names.end());
   const auto minority_count = std::ssize(names) / 2;
-  const Action reopen_links =
-      block_links(list_crossing_links({names.begin(), names.begin() + minority_count}, false));
+  std::set<std::string> lagging_names(names.begin(), names.begin() + minority_count);
+  // The only coordinator that is left afterwards then lacks the new runs too.
+  const std::vector<std::string> coordinators = cluster_.coordinator_names;
+  const bool has_lagging_coordinator = targets_catch_up_ && simulation_.draw_boolean(0.5);
+  if (has_lagging_coordinator) lagging_names.insert(coordinators.back());
+  const Action reopen_links = block_links(list_crossing_links(lagging_names, false));
   start_fault("lagging minority", names.front(), [=, this] {
     replace_disk(names[minority_count]);
     restart_node(names[minority_count]);
     cut_power({names.begin() + minority_count + 1, names.end()});
     reopen_links();
+    if (has_lagging_coordinator) cut_power({coordinators.begin(), coordinators.end() - 1});
   });
 }
 

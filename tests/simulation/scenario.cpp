@@ -52,7 +52,10 @@ SimulatedClusterOptions draw_cluster_options(uint64_t seed) {
     options.storage_group_count = draw({1, 2, 3, 3});
     options.coordinator.min_spread_record_count = draw({0, 0, 0, 30, 1'000'000});
   }
-  if (targets_catch_up(seed)) options.storage_count = std::max<size_t>(options.storage_count, 3);
+  if (targets_catch_up(seed)) {
+    options.storage_count = std::max<size_t>(options.storage_count, 3);
+    options.coordinator_count = std::max<size_t>(options.coordinator_count, 2);
+  }
   return options;
 }
 
@@ -111,6 +114,9 @@ class Scenario {
       if (message == "chunk acknowledged" && field.key == "chunk") {
         ledger_.record_acknowledgement(field.value);
       }
+      // A retry with other ranges could hide this defect of a worker.
+      check_promise("whole chunks", field.value.find("omits the record") == std::string::npos, "{}",
+                    line);
     }
     log_digest_ = log_digest_ * 31 + std::hash<std::string>()(line);
     if (prints_log_) fmt::print("{}\n", line);

@@ -206,19 +206,24 @@ TEST(StorageGroupTest, SealReadsAGroupThatIsAddedBeforeItCommits) {
   const std::string run_id = cluster.submit_run({kShortProgram});
   // The leader uploads the result after it has read the chunks. Two nodes do not get that upload.
   bool is_sealing = false;
+  bool drops_listings = false;
   cluster.simulation.drops_request = [&](const std::string& source, const std::string& destination,
                                          const std::string& path) {
     const bool is_result =
         source.starts_with("coordinator") && path == storage_methods::kPutBlock.path;
     is_sealing |= is_result;
+    if (drops_listings && path == storage_methods::kListChunks.path) return true;
     return is_result && cluster.get_group_number(destination) == 0 && destination != "storage-0";
   };
   ASSERT_TRUE(cluster.simulation.run_until([&] { return is_sealing; }, 60'000));
   cluster.add_storage_group();
   cluster.simulation.run_for(2'000);
   ASSERT_EQ(cluster.get_status(run_id).run.storage_groups, GroupNumbers{1});
+  // After its timeout, the upload goes to the new group. No refresh finds the conflict before that.
+  drops_listings = true;
   DirectClient(cluster).write_chunk(cluster.storage_groups[1], make_numbered_chunk(0, run_id));
-  // After its timeout, the upload goes to the new group.
+  cluster.simulation.run_for(10'000);
+  drops_listings = false;
   const RunReport report = cluster.wait_for_run(run_id);
   EXPECT_EQ(report.run.generation, 1U);
   EXPECT_FALSE(report.run.seal.is_complete);
