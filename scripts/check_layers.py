@@ -12,6 +12,7 @@ SERVICE_LAYERS = [
     ["base/http", "base/toml", "compiler/wrapper", "rpc", "execution/sandbox", "search/schedule"],
     ["runtime_api", "search/chunk", "search/explorer", "storage/metadata"],
     ["execution/program", "storage/ledger"],
+    ["execution/commands"],
     ["execution/executor", "storage/verifier"],
     ["execution/replay", "cluster/run"],
     ["cluster/client", "cluster/coordinator", "cluster/worker"],

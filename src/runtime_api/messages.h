@@ -188,6 +188,8 @@ struct BatchRequest {
   CrashState initial_state;
   // Only the executor reads it. If set, a recovery run may take an earlier one's result.
   bool may_reuse_recovery = false;
+  // Only the executor reads it. If set, commands run again, so that a varying one shows.
+  bool repeats_commands = false;
 
   // Whether the result has a sampled_prefix.
   bool is_sampled() const { return sample.depth != 0 || !guide.steps.empty(); }

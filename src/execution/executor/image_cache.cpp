@@ -52,7 +52,9 @@ ImageCache::Entry ImageCache::get_image(const Program& program) {
 ImageCache::Entry ImageCache::find_image(const Program& program) {
   const uint64_t generation = generation_;
   const Manifest& manifest = program.manifest;
-  const Manifest code{.executable = manifest.executable, .libraries = manifest.libraries};
+  const Manifest code{.executable = manifest.executable,
+                      .libraries = manifest.libraries,
+                      .commands = {manifest.commands.executables, manifest.commands.libraries}};
   ProgramImage image(manifest, get_directory(program, code, create_code_directory, generation),
                      get_directory(program, {.input_files = manifest.input_files},
                                    create_input_directory, generation));

@@ -17,6 +17,7 @@ struct IdleProcess {
   std::unique_ptr<SandboxedProcess> process;
   FileDescriptor socket;
   double cpu_seconds = 0;  // Of its earlier sessions.
+  FileDescriptor command_socket{};
 };
 
 // Thread-safe. There is one, since each process holds a thread and two descriptors of this process.

@@ -25,6 +25,30 @@ std::string read_verified_file(const Program& program, const ProgramFile& file) 
   return bytes;
 }
 
+void install_commands(const Program& program, const std::filesystem::path& work_directory,
+                      ImageDirectory& code) {
+  const std::filesystem::path& directory =
+      code.command_directory.emplace(std::filesystem::absolute(work_directory)).get_path();
+  code.command_paths = {directory};
+  const auto install_files = [&](const std::vector<ProgramFile>& files, std::string_view name) {
+    std::filesystem::create_directory(directory / name);
+    for (const ProgramFile& file : files) {
+      const std::filesystem::path path = directory / name / file.name;
+      const std::string bytes = read_verified_file(program, file);
+      // The kernel executes only the loader.
+      if (file.name == kLoaderName) {
+        write_file_atomically(path, bytes, kExecutableMode);
+      } else {
+        std::filesystem::create_symlink(
+            code.command_paths.emplace_back(program.paths_by_hash.at(file.hash)), path);
+      }
+      code.file_verifier.add_file(path, bytes);
+    }
+  };
+  install_files(program.manifest.commands.executables, kCommandExecutableDirectory);
+  install_files(program.manifest.commands.libraries, kCommandLibraryDirectory);
+}
+
 }  // namespace
 
 std::unique_ptr<ImageDirectory> create_code_directory(const Program& program,
@@ -51,6 +75,9 @@ std::unique_ptr<ImageDirectory> create_code_directory(const Program& program,
       std::filesystem::create_symlink(path, directory / name);
       code->file_verifier.add_file(directory / name, read_verified_file(program, library));
     }
+  }
+  if (!program.manifest.commands.executables.empty()) {
+    install_commands(program, work_directory, *code);
   }
   return code;
 }
@@ -95,6 +122,12 @@ std::string ProgramImage::get_executable_name(const Manifest& manifest) {
 // The loader's path must fit where "/lib64/ld-linux-x86-64.so.2" was.
 std::string ProgramImage::get_library_name(const ProgramFile& library) {
   return library.name == kLoaderName ? library.name : "lib/" + library.name;
+}
+
+std::unique_ptr<CommandServer> ProgramImage::create_command_server(bool may_reuse_replies) const {
+  return std::make_unique<CommandServer>(
+      CommandImage{manifest_, code_->command_directory->get_path(), code_->command_paths},
+      *command_cache_, may_reuse_replies);
 }
 
 void ProgramImage::verify_files(VerificationDepth depth) const {

@@ -5,11 +5,13 @@
 #include <atomic>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/file.h"
+#include "execution/commands/command_server.h"
 #include "execution/executor/file_verifier.h"
 #include "execution/executor/process_pool.h"
 #include "execution/program/program.h"
@@ -27,6 +29,9 @@ struct ImageDirectory {
 
   const TemporaryDirectory directory;
   std::vector<std::filesystem::path> link_targets;
+  // For Manifest::commands, which a test process cannot read.
+  std::optional<TemporaryDirectory> command_directory;
+  std::vector<std::filesystem::path> command_paths;  // That directory and its links' targets.
   FileVerifier file_verifier;  // It has every file that a test process can read here.
   std::string sharing_name;    // From FileVerifier::share_files, or empty.
 };
@@ -58,6 +63,10 @@ class ProgramImage {
   // Returns both directories and the targets of the symbolic links.
   const std::vector<std::filesystem::path>& get_readable_paths() const { return readable_paths_; }
 
+  bool has_commands() const { return code_->command_directory.has_value(); }
+  // The image must have commands, and must outlive the result.
+  std::unique_ptr<CommandServer> create_command_server(bool may_reuse_replies) const;
+
   // Two images have the same name only if they verify the same inodes.
   std::string get_sharing_name() const { return code_->sharing_name + inputs_->sharing_name; }
   // As FileVerifier::verify_files.
@@ -75,6 +84,7 @@ class ProgramImage {
   std::shared_ptr<ImageDirectory> inputs_;
   std::vector<std::filesystem::path> readable_paths_;
   std::unique_ptr<std::atomic<Length>> length_ = std::make_unique<std::atomic<Length>>();
+  std::unique_ptr<CommandCache> command_cache_ = std::make_unique<CommandCache>();
 };
 
 }  // namespace heddle

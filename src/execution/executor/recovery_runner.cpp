@@ -158,7 +158,8 @@ std::vector<ScheduleResult> RecoveryRunner::run_batch(const BatchRequest& reques
   const BatchRequest later_request{.trace_detail = request.trace_detail,
                                    .sample = request.sample,
                                    .guide = std::move(later_guide),
-                                   .may_reuse_recovery = request.may_reuse_recovery};
+                                   .may_reuse_recovery = request.may_reuse_recovery,
+                                   .repeats_commands = request.repeats_commands};
   const auto deadline =
       std::chrono::steady_clock::now() + std::chrono::milliseconds(request.time_budget_ms);
   std::vector<ScheduleResult> results;

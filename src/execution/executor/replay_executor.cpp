@@ -138,7 +138,8 @@ Execution ReplayExecutor::replay_schedule(const Prefix& prefix, bool uses_checkp
       std::move(process_
                     .run_batch({.prefixes = {prefix},
                                 .trace_detail = runtime_api::TraceDetail::kSteps,
-                                .uses_checkpoint = uses_checkpoint})
+                                .uses_checkpoint = uses_checkpoint,
+                                .repeats_commands = true})
                     .front());
   return finish_schedule(prefix, result);
 }

@@ -36,12 +36,11 @@ constexpr const char* kGlibcTunables =
     ":glibc.cpu.x86_data_cache_size=0x8000:glibc.cpu.x86_shared_cache_size=0x1000000"
     ":glibc.cpu.x86_non_temporal_threshold=0xc00000:glibc.pthread.rseq=0";
 
-// Returns false if `process_group` stays idle while `socket` has no data.
-bool wait_until_readable(int socket, pid_t process_group) {
-  pollfd source{socket, POLLIN};
+// Returns false if `process_group` stays idle while no source has data.
+bool wait_until_readable(std::span<pollfd> sources, pid_t process_group) {
   uint64_t cpu_ticks = 0;
   for (int idle_count = 0; idle_count < kMaxIdleIntervalCount;) {
-    const int ready_count = poll(&source, 1, kActivityIntervalSeconds * 1000);
+    const int ready_count = poll(sources.data(), sources.size(), kActivityIntervalSeconds * 1000);
     if (ready_count > 0) return true;
     if (ready_count < 0) continue;
     const ProcessActivity activity = measure_group_activity(process_group);
@@ -49,6 +48,16 @@ bool wait_until_readable(int socket, pid_t process_group) {
     cpu_ticks = activity.cpu_ticks;
   }
   return false;
+}
+
+// Returns the peer of `socket`.
+FileDescriptor create_socket_pair(FileDescriptor& socket) {
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+    throw_system_error("create the control socket");
+  }
+  socket.reset(sockets[0]);
+  return FileDescriptor(sockets[1]);
 }
 
 // Bounds the wait for a process that stops in the middle of a message.
@@ -133,11 +142,33 @@ SandboxOptions TestProcess::make_sandbox_options() const {
   return options;
 }
 
-void TestProcess::receive_or_fail(auto& message) {
-  if (mode_ != runtime_api::Mode::kDebug &&
-      !wait_until_readable(socket_.get(), process_->get_process_id())) {
-    fail_process("was stopped or blocked in a system call");
+void TestProcess::wait_or_fail(std::span<pollfd> sources) {
+  while (!wait_until_readable(sources, process_->get_process_id())) {
+    if (mode_ != runtime_api::Mode::kDebug) fail_process("was stopped or blocked in a system call");
   }
+}
+
+// Returns once the response to `request` arrives.
+void TestProcess::serve_commands(const runtime_api::BatchRequest& request) {
+  const std::unique_ptr<CommandServer> server =
+      image_.create_command_server(!request.repeats_commands);
+  std::array<pollfd, 2> sources{{{socket_.get(), POLLIN}, {command_socket_.get(), POLLIN}}};
+  for (wait_or_fail(sources); sources[0].revents == 0; wait_or_fail(sources)) {
+    bool is_valid = false;
+    try {
+      is_valid = server->serve_query(command_socket_.get());
+    } catch (const Error&) {
+      reap_process();
+      throw;
+    }
+    if (!is_valid) fail_process("sent an invalid query for a command");
+  }
+  previous_cpu_seconds_ += server->get_cpu_seconds();
+}
+
+void TestProcess::receive_or_fail(auto& message) {
+  pollfd source{socket_.get(), POLLIN};
+  wait_or_fail({&source, 1});
   if (!runtime_api::receive_message(socket_.get(), message)) {
     fail_process("ended without a response");
   }
@@ -147,13 +178,8 @@ pid_t TestProcess::start_process() {
   is_configured_ = false;
   session_start_cpu_seconds_ = 0;
 
-  std::array<int, 2> sockets{};
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
-    throw_system_error("create the control socket");
-  }
-  socket_.reset(sockets[0]);
   {
-    const FileDescriptor child_socket(sockets[1]);
+    const FileDescriptor child_socket = create_socket_pair(socket_);
     if (mode_ != runtime_api::Mode::kDebug) set_transfer_timeouts(socket_.get());
     const FileDescriptor null_device = open_file("/dev/null", O_RDWR);
     const FileDescriptor image = open_file(image_.get_directory(), O_PATH);
@@ -163,6 +189,12 @@ pid_t TestProcess::start_process() {
                            {STDERR_FILENO, null_device.get()},
                            {runtime_api::kControlDescriptor, child_socket.get()},
                            {kImageDescriptor, image.get()}};
+    FileDescriptor child_command_socket;
+    if (image_.has_commands()) {
+      child_command_socket = create_socket_pair(command_socket_);
+      set_transfer_timeouts(command_socket_.get());
+      options.descriptors[runtime_api::kCommandDescriptor] = child_command_socket.get();
+    }
 
     const std::lock_guard lock(mutex_);
     if (is_cancelled_) throw Error(ErrorCode::kUnavailable, "the execution was cancelled");
@@ -222,6 +254,7 @@ bool TestProcess::begin_session() {
     if (std::optional<IdleProcess> idle =
             ProcessPool::get_instance().take_process(make_start_key())) {
       socket_ = std::move(idle->socket);
+      command_socket_ = std::move(idle->command_socket);
       session_start_cpu_seconds_ = idle->cpu_seconds;
       is_configured_ = true;
       const std::lock_guard lock(mutex_);
@@ -253,8 +286,8 @@ bool TestProcess::end_session() {
   previous_cpu_seconds_ +=
       std::max(std::exchange(current_cpu_seconds_, 0), cpu_seconds - session_start_cpu_seconds_);
   has_session_ = false;
-  IdleProcess idle{image_.get_directory(), make_start_key(), nullptr, std::move(socket_),
-                   cpu_seconds};
+  IdleProcess idle{image_.get_directory(), make_start_key(), nullptr,
+                   std::move(socket_),     cpu_seconds,      std::move(command_socket_)};
   {
     const std::lock_guard lock(mutex_);
     idle.process = std::move(process_);
@@ -357,6 +390,7 @@ std::vector<runtime_api::ScheduleResult> TestProcess::exchange_batch(
   if (!runtime_api::send_message(socket_.get(), request)) {
     fail_process("did not accept a request");
   }
+  if (image_.has_commands()) serve_commands(request);
   runtime_api::BatchResponse response;
   receive_or_fail(response);
   if (!is_valid_response(request, response)) fail_process("sent an invalid response");
@@ -371,6 +405,11 @@ std::vector<runtime_api::ScheduleResult> TestProcess::exchange_batch(
       result.output.erase(0, result.output.size() - settings.max_output_bytes);
     }
   }
+  // A schedule's process that was killed may have left a part of a message in the command socket.
+  const auto has_failed = [](const runtime_api::ScheduleResult& result) {
+    return result.summary.status == runtime_api::ScheduleStatus::kFailed;
+  };
+  if (image_.has_commands() && std::ranges::any_of(response.results, has_failed)) reap_process();
   return std::move(response.results);
 }
 

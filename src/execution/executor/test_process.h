@@ -1,9 +1,12 @@
 // The executor's end of the protocol in control/messages.h.
 #pragma once
 
+#include <poll.h>
+
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -72,6 +75,8 @@ class TestProcess {
   bool end_session();
   void set_busy(bool is_busy);
   std::vector<runtime_api::ScheduleResult> exchange_batch(const runtime_api::BatchRequest& request);
+  void wait_or_fail(std::span<pollfd> sources);
+  void serve_commands(const runtime_api::BatchRequest& request);
   void receive_or_fail(auto& message);
   ProcessExit reap_process();
   [[noreturn]] void fail_process(std::string_view cause);
@@ -89,6 +94,7 @@ class TestProcess {
   std::unique_ptr<SandboxedProcess> process_;
 
   FileDescriptor socket_;
+  FileDescriptor command_socket_;  // If the program has commands.
   bool is_configured_ = false;
   bool is_long_test_ = false;  // In the last Configuration.
   bool has_session_ = false;

@@ -113,6 +113,11 @@ std::string encode_manifest(const Manifest& manifest) {
     store_boundaries(code.boundaries, *entry.mutable_boundaries());
   }
   for (const auto& argument : manifest.recovery_arguments) message.add_recovery_arguments(argument);
+  const CommandSet& commands = manifest.commands;
+  for (const auto& file : commands.executables) encode_file(file, *message.add_commands());
+  for (const auto& file : commands.libraries) encode_file(file, *message.add_command_libraries());
+  for (const auto& name : commands.declared_names) message.add_declared_commands(name);
+  message.set_undeclared_commands(commands.undeclared_names);
 
   // The binding stops compiling when ScheduleSettings gains a field that the identity would omit.
   const auto& [max_step_accesses, max_stall_ms, max_steps, step_cpu_limit_ms, memory_limit_mib,
@@ -187,6 +192,16 @@ Manifest decode_manifest(std::string_view bytes) {
   }
   manifest.recovery_arguments.assign(message.recovery_arguments().begin(),
                                      message.recovery_arguments().end());
+  CommandSet& commands = manifest.commands;
+  for (const auto& file : message.commands()) {
+    commands.executables.push_back(decode_file(file, is_valid_binary));
+  }
+  for (const auto& file : message.command_libraries()) {
+    commands.libraries.push_back(decode_file(file, is_valid_binary));
+  }
+  commands.declared_names.assign(message.declared_commands().begin(),
+                                 message.declared_commands().end());
+  commands.undeclared_names = message.undeclared_commands();
   manifest.settings = {
       .max_step_accesses = message.max_step_accesses(),
       .max_stall_ms = message.max_stall_ms(),
@@ -228,6 +243,7 @@ Manifest apply_manifest_patch(Manifest manifest, std::string_view patch) {
 
 std::string compute_program_identity(Manifest manifest) {
   manifest.undeclared_paths.clear();
+  manifest.commands.undeclared_names.clear();
   manifest.root_fingerprint = 0;
   return compute_content_hash(encode_manifest(manifest));
 }
@@ -251,7 +267,10 @@ std::string compute_configuration_id(const Manifest& manifest, const std::string
 std::vector<std::string> list_file_hashes(const Manifest& manifest) {
   if (!manifest.load_error.empty()) return {};
   std::set<std::string> hashes = {manifest.executable.hash};
-  for (const auto& file : manifest.libraries) hashes.insert(file.hash);
+  for (const auto* files :
+       {&manifest.libraries, &manifest.commands.executables, &manifest.commands.libraries}) {
+    for (const auto& file : *files) hashes.insert(file.hash);
+  }
   for (const auto& file : manifest.input_files) {
     if (S_ISREG(file.mode)) hashes.insert(file.hash);
   }

@@ -40,6 +40,19 @@ struct MonitoredCode {
   bool operator==(const MonitoredCode&) const = default;
 };
 
+// What `system` and `popen` can run. Empty unless the program imports one of them or declares a
+// command.
+struct CommandSet {
+  std::vector<ProgramFile> executables;  // ELF files and scripts, sorted by name.
+  std::vector<ProgramFile> libraries;    // Those of the executables, and the loader as kLoaderName.
+  std::vector<std::string> declared_names;  // The executables that the user has named.
+  // The other commands of the submitting machine, each between two slashes. As with
+  // Manifest::undeclared_paths, a schedule that looks for one is refused.
+  std::string undeclared_names;
+
+  bool operator==(const CommandSet&) const = default;
+};
+
 struct Manifest {
   ProgramFile executable;
   std::vector<ProgramFile> libraries;  // All shared libraries, and the loader as kLoaderName.
@@ -64,6 +77,7 @@ struct Manifest {
   // They replace `arguments` after a crash or a power loss. Empty without those faults.
   std::vector<std::string> recovery_arguments;
   std::vector<runtime_api::CodeRanges> fault_free_code;  // What the fault: rules match.
+  CommandSet commands;
 
   bool operator==(const Manifest&) const = default;
 };
@@ -81,7 +95,8 @@ std::string extract_manifest_patch(Manifest& manifest);
 Manifest apply_manifest_patch(Manifest manifest, std::string_view patch);
 
 // Returns the SHA-256 hash of the encoded manifest without its root_fingerprint and its undeclared
-// paths. Those paths change with unrelated files, and affect only whether a schedule is refused.
+// paths and commands. Those change with unrelated files, and affect only whether a schedule is
+// refused.
 std::string compute_program_identity(Manifest manifest);
 
 // Returns a short hash of what decides how much of the program's code runs and is checked, apart
@@ -89,7 +104,7 @@ std::string compute_program_identity(Manifest manifest);
 // Program::assertion_modes and, if no race check shows their effect, the suppressions.
 std::string compute_configuration_id(const Manifest& manifest, const std::string& assertion_modes);
 
-// Returns the distinct hashes of the executable, the libraries and the input files.
+// Returns the distinct hashes of the executable, the libraries, the input files and the commands.
 std::vector<std::string> list_file_hashes(const Manifest& manifest);
 
 }  // namespace heddle

@@ -11,6 +11,7 @@
 #include "base/text.h"
 #include "execution/program/accepted_races.h"
 #include "execution/program/code_audit.h"
+#include "execution/program/command_set.h"
 #include "execution/program/elf_file.h"
 #include "execution/program/file_hashes.h"
 #include "execution/program/input_files.h"
@@ -86,6 +87,7 @@ class ProgramLoader {
       binaries_.push_back({library.name, ElfFile(library.path)});
     }
     add_input_files();
+    add_commands();
     if (std::ranges::none_of(binaries_, has_instrumentation, &NamedBinary::file)) {
       reject_program(
           "{} has no instrumented code; compile its sources, too, with heddle-c++ or "
@@ -159,6 +161,17 @@ class ProgramLoader {
       const fs::path path = find_input_source(source_, input.name);
       if (S_ISREG(input.mode)) input.hash = add_file(input.name, path).hash;
     }
+  }
+
+  void add_commands() {
+    const auto runs_commands = [](const NamedBinary& binary) {
+      return std::ranges::any_of(binary.file.get_imported_names(), [](std::string_view name) {
+        return name == "system" || name == "popen";
+      });
+    };
+    if (source_.commands.empty() && std::ranges::none_of(binaries_, runs_commands)) return;
+    program_.manifest.commands =
+        collect_commands(source_, std::bind_front(&ProgramLoader::add_file, this));
   }
 
   const ProgramSource& source_;

@@ -26,6 +26,7 @@ struct ProgramSource {
   bool inherits_standard_input = false;  // Whether a native run would read that of this process.
   FileHashes* file_hashes = nullptr;     // Optional.
   std::vector<std::string> recovery_arguments;
+  std::vector<std::string> commands;  // Names in PATH, or paths, beyond the default commands.
 };
 
 // A manifest and the locations of its files on this machine.

@@ -19,14 +19,11 @@
 namespace heddle {
 namespace {
 
-// The kernel puts a position-independent executable above 0x5555'5555'4000, and the rest higher.
-constexpr uint64_t kExecutableAddress = 0x5550'0000'0000;
 constexpr uint64_t kBreakAddress = 0x5552'0000'0000;
 constexpr uint64_t kLoaderAddress = 0x5553'0000'0000;
 constexpr uint64_t kStackEnd = 0x5555'0000'0000;
 
 constexpr uint64_t kPageBytes = 4096;
-constexpr uint64_t kMaxLoaderBytes = 1 << 20;
 constexpr uint64_t kFreeStackBytes = 128 << 10;
 constexpr uint64_t kSystemCallInstruction = 0x050f;
 constexpr uint64_t kRandomSeedWord = 0x9e37'79b9'7f4a'7c15;

@@ -13,6 +13,9 @@
 
 namespace heddle {
 
+// The kernel puts a position-independent executable above 0x5555'5555'4000, and the rest higher.
+inline constexpr uint64_t kExecutableAddress = 0x5550'0000'0000;
+inline constexpr uint64_t kMaxLoaderBytes = 1 << 20;
 // The dynamic loader's mappings are consecutive from this address.
 inline constexpr uint64_t kLibraryBaseAddress = 0x5553'1000'0000;
 

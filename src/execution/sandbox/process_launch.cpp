@@ -37,6 +37,9 @@ namespace {
 constexpr rlim_t kStackLimitBytes = 8 << 20;
 constexpr rlim_t kDescriptorLimit = 1024;
 constexpr size_t kLaunchStackBytes = 64 << 10;
+constexpr const char* kTracingRemedy =
+    "permit ptrace of child processes (in the seccomp profile, and with the sysctl "
+    "kernel.yama.ptrace_scope at most 1), and run Heddle without a tracer";
 constexpr const char* kSandboxRemedy =
     "permit that in the container's seccomp profile, or set HEDDLE_SANDBOX=off to run trusted "
     "programs without a sandbox";
@@ -81,10 +84,10 @@ struct Launch {
     if (options.permits_debugger) prctl(PR_SET_PTRACER, parent_id);  // Fails without Yama.
     if (!options.has_fixed_addresses) return;
     is_traced = ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) == 0;
+    if (options.requires_tracer) check_result(is_traced ? 0 : -1, "be traced", kTracingRemedy);
     // The default personality also removes an inherited legacy layout.
     check_result(personality(is_traced ? 0 : ADDR_NO_RANDOMIZE), "get fixed addresses",
-                 "permit ptrace of child processes (in the seccomp profile, and with the sysctl "
-                 "kernel.yama.ptrace_scope at most 1), and run Heddle without a tracer");
+                 kTracingRemedy);
   }
 
   void enter_sandbox() {

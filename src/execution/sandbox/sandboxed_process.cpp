@@ -14,13 +14,11 @@
 #include "execution/sandbox/process_launch.h"
 
 namespace heddle {
-namespace {
 
-double convert_to_seconds(const timeval& time) {
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_usec) / 1e6;
+double sum_cpu_seconds(const rusage& usage) {
+  return static_cast<double>(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
+         static_cast<double>(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
 }
-
-}  // namespace
 
 SandboxedProcess::SandboxedProcess(const SandboxOptions& options) {
   std::promise<void> launch_promise;
@@ -70,7 +68,7 @@ void SandboxedProcess::reap_process() {
   rusage usage{};
   wait4(process_id_, &status, 0, &usage);
   exit_ = {WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status),
-           convert_to_seconds(usage.ru_utime) + convert_to_seconds(usage.ru_stime)};
+           sum_cpu_seconds(usage)};
 }
 
 void SandboxedProcess::kill_process() const {

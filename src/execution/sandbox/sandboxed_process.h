@@ -2,6 +2,7 @@
 // given files. docs/operators/sandbox.md states the guarantees.
 #pragma once
 
+#include <sys/resource.h>
 #include <sys/types.h>
 
 #include <filesystem>
@@ -25,12 +26,15 @@ struct SandboxOptions {
   // Keeps root's CAP_DAC_READ_SEARCH, so that the process can open all `readable_paths` that the
   // caller can.
   bool keeps_read_capability = false;
+  bool requires_tracer = false;  // The launch fails if the process cannot be traced.
 };
 
 struct ProcessExit {
   int exit_code = 0;  // 128 plus the signal number if a signal ended the process.
   double cpu_seconds = 0;
 };
+
+double sum_cpu_seconds(const rusage& usage);
 
 // The process and its descendants form a process group, which ends with the process. The process
 // ends with this object or with the calling process, whichever thread created it.

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdlib>
 #include <initializer_list>
 #include <memory>
 #include <sstream>
@@ -117,6 +118,12 @@ std::string compile_filter() {
 }
 
 }  // namespace
+
+std::string get_system_call_name(uint64_t number) {
+  const std::unique_ptr<char, void (*)(void*)> name(
+      seccomp_syscall_resolve_num_arch(SCMP_ARCH_NATIVE, static_cast<int>(number)), std::free);
+  return name ? name.get() : std::to_string(number);
+}
 
 const std::string& get_system_call_filter() {
   // Never destroyed, because another thread may start a process while the main thread exits.

@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <bit>
 #include <cerrno>
 #include <csignal>
@@ -25,8 +26,10 @@ int wait_for_trace_stop(pid_t process_id) {
 
 }  // namespace
 
+bool Tracee::wait_for_stop() const { return wait_for_trace_stop(process_id_) != 0; }
+
 bool Tracee::wait_for_execve() const {
-  return wait_for_trace_stop(process_id_) != 0 &&
+  return wait_for_stop() &&
          ptrace(PTRACE_SETOPTIONS, process_id_, nullptr, long{PTRACE_O_TRACESYSGOOD}) == 0;
 }
 
@@ -35,6 +38,7 @@ bool Tracee::run_to_system_call() const {
     ptrace(PTRACE_SYSCALL, process_id_, nullptr, signal);
     signal = wait_for_trace_stop(process_id_);
     if (signal == 0) return false;
+    if (signal >> 8 != 0) signal = 0;  // A PTRACE_EVENT.
   }
   return true;
 }
@@ -56,11 +60,23 @@ uint64_t Tracee::exchange_word(uint64_t address, uint64_t word) const {
 }
 
 void Tracee::write_memory(uint64_t address, std::string_view bytes) const {
-  const iovec source{const_cast<char*>(bytes.data()), bytes.size()};
-  const iovec target{std::bit_cast<void*>(address), bytes.size()};
-  if (process_vm_writev(process_id_, &source, 1, &target, 1, 0) != std::ssize(bytes)) {
+  if (!try_write_memory(address, bytes)) {
     throw_system_error("write to the test process with process_vm_writev");
   }
+}
+
+bool Tracee::try_write_memory(uint64_t address, std::string_view bytes) const {
+  const iovec source{const_cast<char*>(bytes.data()), bytes.size()};
+  const iovec target{std::bit_cast<void*>(address), bytes.size()};
+  return process_vm_writev(process_id_, &source, 1, &target, 1, 0) == std::ssize(bytes);
+}
+
+std::string Tracee::read_memory(uint64_t address, size_t size) const {
+  std::string bytes(size, '\0');
+  const iovec target{bytes.data(), size};
+  const iovec source{std::bit_cast<void*>(address), size};
+  bytes.resize(std::max<ssize_t>(process_vm_readv(process_id_, &target, 1, &source, 1, 0), 0));
+  return bytes;
 }
 
 bool Tracee::execute_system_call(uint64_t instruction_address, uint64_t number,

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 namespace heddle {
@@ -18,7 +19,8 @@ class Tracee {
 
   pid_t get_process_id() const { return process_id_; }
 
-  // These two return false if the process has ended. The second stops at an entry or an exit.
+  // These three return false if the process has ended. The third stops at an entry or an exit.
+  bool wait_for_stop() const;
   bool wait_for_execve() const;
   bool run_to_system_call() const;
 
@@ -28,6 +30,9 @@ class Tracee {
   uint64_t exchange_word(uint64_t address, uint64_t word) const;
   // Throws Error.
   void write_memory(uint64_t address, std::string_view bytes) const;
+  // These two tolerate invalid addresses. The second returns the bytes before the first one.
+  bool try_write_memory(uint64_t address, std::string_view bytes) const;
+  std::string read_memory(uint64_t address, size_t size) const;
 
   // Runs the `syscall` instruction at `instruction_address`, which changes the registers. Returns
   // false and sets errno on failure.

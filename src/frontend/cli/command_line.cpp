@@ -243,6 +243,9 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
                        }
                        options.environment[text.substr(0, separator)] = text.substr(separator + 1);
                      });
+    add_list_option(app, "--command", "NAME",
+                    "Ship this further executable, which the program starts; repeatable",
+                    options.commands);
     add_list_option(app, "--allow-uninstrumented", "PATTERN",
                     "Accept invisible atomics in these functions or libraries; repeatable",
                     options.allow_uninstrumented);

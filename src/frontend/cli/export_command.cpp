@@ -44,6 +44,15 @@ void write_program_files(const Program& program, const fs::path& output_director
   };
   write_binary(manifest.executable, output_directory / "bin");
   for (const ProgramFile& file : manifest.libraries) write_binary(file, output_directory / "lib");
+  for (const ProgramFile& file : manifest.commands.executables) {
+    fs::create_directories(output_directory / "commands");
+    write_file_atomically(output_directory / "commands" / file.name,
+                          read_file(program.paths_by_hash.at(file.hash)), 0755);
+  }
+  for (const ProgramFile& file : manifest.commands.libraries) {
+    if (fs::exists(output_directory / "lib" / file.name)) continue;
+    write_binary(file, output_directory / "lib");
+  }
   const fs::path working_directory = choose_working_directory(manifest, output_directory);
   fs::create_directories(working_directory);
   for (const ProgramFile& file : manifest.input_files) {
@@ -111,6 +120,9 @@ std::string format_run_command(const Manifest& manifest, const TreeLimits& limit
   }
   for (const std::string& argument : manifest.recovery_arguments) {
     add_option("--recovery-argument", argument);
+  }
+  for (const std::string& name : manifest.commands.declared_names) {
+    add_option("--command", (output_directory / "commands" / name).string());
   }
   if (!manifest.settings.race_check) command += " --no-race-check";
   if (manifest.semantics_version >= 6 && !manifest.settings.leak_check)

@@ -44,7 +44,8 @@ ProgramSource make_program_source(const SuiteProgram& entry, FileHashes& file_ha
           .allow_uninstrumented = options.allow_uninstrumented,
           .inherits_standard_input = entry.location.empty(),
           .file_hashes = &file_hashes,
-          .recovery_arguments = options.recovery_arguments.value()};
+          .recovery_arguments = options.recovery_arguments.value(),
+          .commands = options.commands};
 }
 
 // The entries of a group differ only in what replace_command changes.

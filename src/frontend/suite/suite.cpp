@@ -40,6 +40,7 @@ ProgramOptions merge_program_options(std::initializer_list<ProgramOptions> layer
     override_value(merged.case_arguments, layer.case_arguments);
     override_value(merged.suppressions, layer.suppressions);
     append_strings(merged.files, layer.files);
+    append_strings(merged.commands, layer.commands);
     append_strings(merged.allow_uninstrumented, layer.allow_uninstrumented);
     for (const auto& [name, value] : layer.environment) merged.environment[name] = value;
   }
@@ -94,6 +95,7 @@ ProgramOptions read_program_options(const TomlTable& table,
   }
   options.suppressions = table.get_string(declare_key("suppressions"));
   options.files = table.get_strings(declare_key("files"));
+  options.commands = table.get_strings(declare_key("commands"));
   options.allow_uninstrumented = table.get_strings(declare_key("allow_uninstrumented"));
   // An empty pattern, which a false condition of CMake gives, would match all code.
   std::erase(options.allow_uninstrumented, "");

@@ -43,6 +43,7 @@ struct ProgramOptions {
   std::optional<std::string> suppressions;
   // These accumulate instead of replacing the inherited values.
   std::vector<std::string> files;
+  std::vector<std::string> commands;
   std::vector<std::string> allow_uninstrumented;
   std::map<std::string, std::string> environment;
 

@@ -335,6 +335,8 @@ internal heddle_\name
 .endr
 internal heddle_describe_instruction
   helper_call heddle_on_describe_instruction, ret
+internal heddle_get_command_request
+  helper_call heddle_on_get_command_request, ret
 internal heddle_write_output
   helper_call heddle_on_write_output, ret
 

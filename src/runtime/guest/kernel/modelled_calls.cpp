@@ -69,9 +69,13 @@ void initialize_kernel_model(const runtime_api::InputTree& inputs) {
   create_initial_files(inputs);
 }
 
-int64_t run_modelled_call(const SystemCall& call, bool is_direct_call) {
+const ModelledCall* find_modelled_call(uint64_t number) {
   const auto& calls = call_index.calls_by_number;
-  const ModelledCall* model = call.number < calls.size() ? calls[call.number] : nullptr;
+  return number < calls.size() ? calls[number] : nullptr;
+}
+
+int64_t run_modelled_call(const SystemCall& call, bool is_direct_call) {
+  const ModelledCall* model = find_modelled_call(call.number);
   if (model == nullptr) return kNotModelled;
   KernelThread& thread = get_kernel_thread();
   const bool is_cancellable = is_direct_call || is_cancellation_point(call.number);

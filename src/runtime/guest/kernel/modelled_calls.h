@@ -14,10 +14,14 @@ struct InputTree;
 
 namespace heddle::runtime {
 
+struct ModelledCall;
 struct SystemCall;
 
 // The host calls this once, before the program starts.
 void initialize_kernel_model(const runtime_api::InputTree& inputs);
+
+// Returns null if the system call `number` has no handler.
+const ModelledCall* find_modelled_call(uint64_t number);
 
 // Returns the call's result, or kNotModelled. `is_direct_call` holds if the program has called
 // read, write or close itself, so that the call is not one of libc's streams.

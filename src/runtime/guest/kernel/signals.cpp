@@ -267,6 +267,7 @@ int exchange_alternate_stack(const stack_t* pointer, stack_t* old_stack) {
 [[gnu::noinline]] bool run_handlers(int64_t result) {
   uint64_t& blocked = get_guest_thread().signals.blocked_mask;
   bool is_restarted = result == -EINTR || result == -kRestartError;
+  CommandFiles* command_files = std::exchange(get_kernel_thread().command_files, nullptr);
   for (siginfo_t information{}; take_pending_signal(~blocked, information);) {
     const int signal = information.si_signo;
     if (is_ignored(signal)) continue;
@@ -286,6 +287,7 @@ int exchange_alternate_stack(const stack_t* pointer, stack_t* old_stack) {
     }
     blocked = previous;
   }
+  get_kernel_thread().command_files = command_files;
   return is_restarted;
 }
 
@@ -309,7 +311,9 @@ constexpr ModelledCall kCalls[] = {
 
 constinit const CallList kSignalCalls = kCalls;
 
-void raise_signal(int signal) { post_signal(current_thread_id, signal); }
+void raise_signal(int signal) {
+  if (get_kernel_thread().command_files == nullptr) post_signal(current_thread_id, signal);
+}
 
 const uint64_t* send_timer_signal(int signal, std::optional<ThreadId> thread) {
   if (thread && find_unfinished_thread(*thread) != *thread) return nullptr;

@@ -5,6 +5,7 @@
 #include <cstdio>
 
 #include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/guest/libc/shell_commands.h"
 #include "runtime/guest/libc/streams.h"
 #include "runtime/guest/sanitizer/leak_interface.h"
 
@@ -140,7 +141,7 @@ HEDDLE_WRAPPER(int, fclose, FILE* stream) {
   if (stream != nullptr && stream->_IO_write_ptr > stream->_IO_write_base)
     check_supplied_buffer(stream);
   const CancellationBlocker blocker(is_uncancellable_stream(stream));
-  return HEDDLE_LIBC(fclose)(stream);
+  return close_stream(stream, HEDDLE_LIBC(fclose));
 }
 
 HEDDLE_WRAPPER(int, puts, const char* text) { return HEDDLE_LIBC(puts)(check_string_read(text)); }

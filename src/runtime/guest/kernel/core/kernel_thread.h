@@ -47,6 +47,7 @@ struct Message {
   std::array<char, 504> characters;
 };
 
+class CommandFiles;
 struct FileMapping;
 
 // The start of a thread's arena.
@@ -56,6 +57,7 @@ struct KernelThread {
   FileMapping* mappings;  // Those in the thread's part of the address space.
   uint64_t saved_offset;  // Of the next bytes in its slot of kSavedFileBytes.
   const char* call_name;
+  CommandFiles* command_files;  // Null unless the current call is that of a command.
   uint64_t pending_signals;
   uint64_t awaited_signals;                   // By sigwait.
   std::optional<uint64_t> saved_signal_mask;  // While a call such as ppoll replaces the mask.
@@ -63,6 +65,7 @@ struct KernelThread {
   uint64_t remaining_sleep_ns;   // Of the last sleep that a signal has interrupted.
   AddressRange alternate_stack;  // From sigaltstack, or empty.
   uint32_t used_port_count;
+  uint32_t command_count;
   uint32_t change_count;          // See create_change_id in faults/durability.h.
   bool is_interrupted;            // Its next step runs its signal handlers.
   bool is_in_cancellation_point;  // See libc/cancellation_points.h.

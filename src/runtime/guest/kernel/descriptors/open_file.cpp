@@ -11,6 +11,7 @@
 
 #include "runtime/abi/transitions.h"
 #include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/descriptors/command_files.h"
 #include "runtime/guest/kernel/files/file_locks.h"
 #include "runtime/guest/kernel/machine_identity.h"
 
@@ -256,7 +257,9 @@ int OpenFile::wait_for_change(int descriptor, bool is_output, uint64_t& deadline
 }
 
 OpenFile* find_file_or_path(int descriptor) {
-  return is_in_table(descriptor) ? table.files[descriptor] : nullptr;
+  if (is_in_table(descriptor)) return table.files[descriptor];
+  const CommandFiles* files = get_kernel_thread().command_files;
+  return files != nullptr ? files->find_file(descriptor) : nullptr;
 }
 
 OpenFile* find_file(int descriptor) {
@@ -265,6 +268,7 @@ OpenFile* find_file(int descriptor) {
 }
 
 int install_file(OpenFile* file, int flags, bool is_scheduled) {
+  if (CommandFiles* files = get_kernel_thread().command_files) return files->add_file(*file);
   return add_entry(0, file, flags, is_scheduled);
 }
 

@@ -45,7 +45,7 @@ struct RefusedCall {
 constexpr RefusedCall kRefusedCalls[] = {
     {SYS_clone, "fork or clone"},
     {SYS_clone3,
-     "a new process (fork, posix_spawn, system or popen), or a thread that glibc creates for "
+     "a new process (fork or posix_spawn), or a thread that glibc creates for "
      "aio_read, mq_notify or getaddrinfo_a"},
     {SYS_fork, "fork"},
     {SYS_vfork, "vfork"},
