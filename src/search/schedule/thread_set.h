@@ -29,7 +29,15 @@ struct ThreadSet {
   void insert(ThreadId thread) { words[thread / 64] |= uint64_t{1} << (thread % 64); }
   void erase(ThreadId thread) { words[thread / 64] &= ~(uint64_t{1} << (thread % 64)); }
   bool contains(ThreadId thread) const { return ((words[thread / 64] >> (thread % 64)) & 1) != 0; }
-  bool empty() const { return (words[0] | words[1] | words[2] | words[3]) == 0; }
+  bool empty() const {
+#ifdef __AVX2__
+    using Vector [[gnu::vector_size(32)]] = long long;  // NOLINT(google-runtime-int)
+    const auto vector = std::bit_cast<Vector>(words);
+    return __builtin_ia32_ptestz256(vector, vector) != 0;
+#else
+    return (words[0] | words[1] | words[2] | words[3]) == 0;
+#endif
+  }
 
   uint32_t size() const {
     uint32_t count = 0;
@@ -57,11 +65,13 @@ struct ThreadSet {
     for (size_t index = 0; index < 4; ++index) left.words[index] &= ~right.words[index];
     return left;
   }
-  friend ThreadSet operator&(const ThreadSet& left, const ThreadSet& right) {
-    return left - (left - right);
+  friend ThreadSet operator&(ThreadSet left, const ThreadSet& right) {
+    for (size_t index = 0; index < 4; ++index) left.words[index] &= right.words[index];
+    return left;
   }
-  friend bool operator==(const ThreadSet& left, const ThreadSet& right) {
-    return ((left - right) | (right - left)).empty();
+  friend bool operator==(ThreadSet left, const ThreadSet& right) {
+    for (size_t index = 0; index < 4; ++index) left.words[index] ^= right.words[index];
+    return left.empty();
   }
 };
 

@@ -45,7 +45,8 @@ class SpinDetectorTest : public testing::Test {
   void TearDown() override { munmap(to_pointer(kStackEnd - kPageSize), kPageSize); }
 
   Verdict arrive_at(const Request& request) {
-    return spins_.note_arrival(0, 0, {.rsp = kStackEnd - 64}, request);
+    const Context context{.rsp = kStackEnd - 64};
+    return spins_.note_arrival(0, 0, context, request, hash_arrival(context, request));
   }
 
   // Thread 0 arrives at `request` without spinning, and leaves `state` in its object.

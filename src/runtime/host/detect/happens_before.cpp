@@ -11,8 +11,7 @@ constexpr uint64_t kTimesPerVector = 8;
 using TimeVector [[gnu::vector_size(32), gnu::aligned(8), gnu::may_alias]] = uint32_t;
 
 TimeVector get_time_vector(const VectorClock& clock, uint64_t index) {
-  return index < clock.size ? *reinterpret_cast<const TimeVector*>(clock.values + index)
-                            : TimeVector{};
+  return TimeVector(clock.load_times(index));
 }
 
 uint32_t* allocate_times(UndoLog& undo_log, uint64_t count) {
@@ -35,18 +34,11 @@ void HappensBefore::create_thread(ThreadId parent, ThreadId child) {
 }
 
 void HappensBefore::acquire_clock(ThreadId thread, const VectorClock& object) {
-  merge_clock(threads_[thread].clock, object);
+  acquire_other_times(thread, threads_[thread].clock, object);
 }
 
 void HappensBefore::release_clock(ThreadId thread, VectorClock& object) {
   if (is_concurrent_ != 0) merge_clock(object, publish_clock(thread));
-}
-
-bool HappensBefore::has_unordered_access(ThreadId thread, const VectorClock& object) const {
-  for (ThreadId other = 0; other < object.size; ++other) {
-    if (!is_ordered(other, object.values[other], thread)) return true;
-  }
-  return false;
 }
 
 void HappensBefore::release_last_operation(ThreadId thread, VectorClock& object) {
@@ -60,7 +52,8 @@ void HappensBefore::apply_fence(ThreadId thread, int order) {
 
 void HappensBefore::apply_atomic_read(ThreadId thread, const VectorClock& object, int order) {
   ThreadClocks& clocks = threads_[thread];
-  merge_clock(is_acquire_order(order) ? clocks.clock : clocks.pending_acquire, object);
+  acquire_other_times(thread, is_acquire_order(order) ? clocks.clock : clocks.pending_acquire,
+                      object);
 }
 
 FencedWriteId HappensBefore::apply_atomic_write(ThreadId thread, VectorClock& object, int order,

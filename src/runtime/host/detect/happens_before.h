@@ -19,16 +19,28 @@ struct VectorClock {
 
   uint32_t get_time(ThreadId thread) const { return thread < size ? values[thread] : 0; }
 
+  // The times of 8 threads from `index` on, which is a multiple of 8.
+  __m256i load_times(uint64_t index) const {
+    return index < size ? _mm256_loadu_si256(reinterpret_cast<const __m256i*>(values + index))
+                        : __m256i{};
+  }
+
+  // Whether a thread other than `ignored_thread` has a later time than in `other`.
+  bool has_later_time(const VectorClock& other, ThreadId ignored_thread) const {
+    using Times [[gnu::vector_size(32)]] = uint32_t;
+    Times threads{0, 1, 2, 3, 4, 5, 6, 7};
+    __m256i is_later{};
+    for (uint64_t index = 0; index < size; index += 8, threads += 8) {
+      is_later |= __m256i((Times(load_times(index)) > Times(other.load_times(index))) &
+                          (threads != ignored_thread));
+    }
+    return _mm256_testz_si256(is_later, is_later) == 0;
+  }
+
   // Calls visit(thread) for each thread that has another time in `other`, lowest first.
   void for_each_difference(const VectorClock& other, auto visit) const {
-    const auto load_times = [](const VectorClock& clock, uint64_t index) {
-      return index < clock.size
-                 ? _mm256_loadu_si256(reinterpret_cast<const __m256i*>(clock.values + index))
-                 : __m256i{};
-    };
     for (uint64_t index = 0; index < std::max(size, other.size); index += 8) {
-      const __m256i is_equal =
-          _mm256_cmpeq_epi32(load_times(*this, index), load_times(other, index));
+      const __m256i is_equal = _mm256_cmpeq_epi32(load_times(index), other.load_times(index));
       for (uint32_t lanes = _mm256_movemask_ps(_mm256_castsi256_ps(is_equal)) ^ 0xff; lanes != 0;
            lanes &= lanes - 1) {
         visit(static_cast<ThreadId>(index + std::countr_zero(lanes)));
@@ -97,7 +109,9 @@ class HappensBefore {
   void acquire_clock(ThreadId thread, const VectorClock& object);
   void release_clock(ThreadId thread, VectorClock& object);
   // Whether `object` covers an access of another thread that does not happen before `thread`.
-  bool has_unordered_access(ThreadId thread, const VectorClock& object) const;
+  bool has_unordered_access(ThreadId thread, const VectorClock& object) const {
+    return object.has_later_time(threads_[thread].clock, thread);
+  }
 
   // Call this after each visible operation of `thread`. Its following accesses get a later time.
   void end_operation(ThreadId thread) {
@@ -147,6 +161,11 @@ class HappensBefore {
     const Reader* readers;
   };
 
+  // A thread mostly acquires only its own releases. `target` then keeps its values, so that the
+  // race filter sees one clock.
+  void acquire_other_times(ThreadId thread, VectorClock& target, const VectorClock& source) {
+    if (source.has_later_time(target, thread)) merge_clock(target, source);
+  }
   VectorClock join_clocks(const VectorClock& left, const VectorClock& right);
   // Returns the clock of everything that `thread` has done, and advances its time.
   VectorClock publish_clock(ThreadId thread);

@@ -126,11 +126,11 @@ void note_observed_store(const Operation& operation, uint32_t store_step, bool i
   SyncState& sync = operation.sync;
   ObservedStores* stores = sync.file_histories.find_observed_stores(sync.ended_wait_count);
   if (stores == nullptr) return;
-  const Request& request = operation.request;
-  if (request.header.operation != OperationKind::kAtomicStore) {
-    stores->add_read(request.object, operation.thread, sync.deviations.get_step(), store_step);
+  const ObservedStores::RecordedStore*& last = operation.object.last_recorded_store;
+  if (operation.request.header.operation != OperationKind::kAtomicStore) {
+    stores->add_read(last, operation.thread, sync.deviations.get_step(), store_step);
   }
-  if (is_write) stores->add_store(request.object, operation.thread, sync.deviations.get_step());
+  if (is_write) stores->add_store(last, operation.thread, sync.deviations.get_step());
 }
 
 AtomicResult execute_at_older_position(Operation& operation, const AtomicOperands& operands,

@@ -3,14 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/host/support/thread_sets.h"
+
 namespace heddle::runtime {
 namespace {
 
 ThreadSet make_index_range(uint32_t first_index, uint32_t count) {
-  ThreadSet indexes;
-  const uint32_t end = std::min(first_index + count, Choice::kIndexLimit);
-  for (uint32_t index = first_index; index < end; ++index) indexes.insert(index);
-  return indexes;
+  return make_range_below(std::min(first_index + count, Choice::kIndexLimit)) -
+         make_range_below(first_index);
 }
 
 }  // namespace

@@ -14,6 +14,7 @@ namespace heddle::runtime {
 struct FusedSteps;
 struct FusionPlan;
 struct SegmentAccesses;
+struct SyncObject;
 
 // A segment is the run of one thread from the reply to one request to its next request. A step has
 // one or more.
@@ -33,6 +34,14 @@ struct SegmentResult {
   uint64_t access_count = 0;                // As max_step_accesses counts them.
   uint64_t access_hash = 0;                 // Of the addresses that the segment accesses.
   const FusedSteps* fused_steps = nullptr;  // Only from Machine::run_fused_steps.
+
+  // Functions of `context` and `request`, which the scheduler computes at the first use of a result
+  // that ends at an operation. They are valid only in this process.
+  struct Arrival {
+    SyncObject* object;  // Null until then.
+    uint64_t hash;       // As hash_arrival.
+  };
+  mutable Arrival arrival{};
 };
 
 // The write of an operation to its object.

@@ -30,8 +30,11 @@ Store* offer_successors(const Operation& operation, Store& newest, ChoiceKind ki
   std::vector<Store*> further_candidates;
   uint32_t count = 0;
   Store* store = &newest;
+  // The offer of any higher count has the same children.
+  const uint32_t max_count =
+      operation.sync.deviations.may_deviate() ? UINT32_MAX : Choice::kIndexLimit;
   const auto add_candidates = [&](const StoreVisibility::View& view, uint64_t step_limit) {
-    for (; !visibility.is_visible(*store, view); store = store->older) {
+    for (; count != max_count && !visibility.is_visible(*store, view); store = store->older) {
       if (store->step >= step_limit || !is_candidate(*store)) continue;
       (count < candidates.size() ? candidates[count] : further_candidates.emplace_back()) = store;
       ++count;

@@ -4,16 +4,15 @@
 
 namespace heddle::runtime {
 
-void ObservedStores::add_store(uint64_t address, ThreadId thread, uint32_t step) {
-  const RecordedStore*& last = last_stores_by_address_[address];
+void ObservedStores::add_store(const RecordedStore*& last, ThreadId thread, uint32_t step) {
   RecordedStore* store = undo_log_.allocate<RecordedStore>();
   *store = {thread, step, happens_before_.get_clock(thread), last};
   undo_log_.modify(last) = store;
 }
 
-void ObservedStores::add_read(uint64_t address, ThreadId thread, uint32_t step,
+void ObservedStores::add_read(const RecordedStore* last, ThreadId thread, uint32_t step,
                               uint32_t store_step) {
-  const RecordedStore* store = last_stores_by_address_[address];
+  const RecordedStore* store = last;
   while (store != nullptr && store->step > store_step) store = store->older;
   if (store == nullptr || store->thread == thread) return;
   reads_.push_front(undo_log_, {{thread, step, happens_before_.get_time(thread)}, store});

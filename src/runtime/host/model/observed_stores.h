@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "runtime/host/detect/happens_before.h"
-#include "runtime/host/support/stable_map.h"
 #include "runtime/host/support/undo_list.h"
 
 namespace heddle::runtime {
@@ -19,19 +18,6 @@ class ObservedStores {
     uint64_t time;  // As in HappensBefore.
   };
 
-  ObservedStores(UndoLog& undo_log, const HappensBefore& happens_before)
-      : undo_log_(undo_log), happens_before_(happens_before) {}
-
-  // Call these two before the operation's effects on happens-before. A read returns the last store
-  // to `address` up to `store_step`.
-  void add_store(uint64_t address, ThreadId thread, uint32_t step);
-  void add_read(uint64_t address, ThreadId thread, uint32_t step, uint32_t store_step);
-
-  // Returns whether a chain of reads and happens-before edges leads from one of `events` to the
-  // next access of `thread`.
-  bool follows_any_event(ThreadId thread, std::vector<Event> events) const;
-
- private:
   struct RecordedStore {
     ThreadId thread;
     uint32_t step;
@@ -39,6 +25,19 @@ class ObservedStores {
     const RecordedStore* older;
   };
 
+  ObservedStores(UndoLog& undo_log, const HappensBefore& happens_before)
+      : undo_log_(undo_log), happens_before_(happens_before) {}
+
+  // Call these two before the operation's effects on happens-before. `last` is the object's last
+  // recorded store, or null. A read returns the last store up to `store_step`.
+  void add_store(const RecordedStore*& last, ThreadId thread, uint32_t step);
+  void add_read(const RecordedStore* last, ThreadId thread, uint32_t step, uint32_t store_step);
+
+  // Returns whether a chain of reads and happens-before edges leads from one of `events` to the
+  // next access of `thread`.
+  bool follows_any_event(ThreadId thread, std::vector<Event> events) const;
+
+ private:
   struct RecordedRead {
     Event event;
     const RecordedStore* store;
@@ -46,7 +45,6 @@ class ObservedStores {
 
   UndoLog& undo_log_;
   const HappensBefore& happens_before_;
-  StableMap<const RecordedStore*> last_stores_by_address_;
   UndoList<RecordedRead> reads_;
 };
 

@@ -36,13 +36,15 @@ struct SyncObject {
   VectorClock clock;  // What acquiring the object acquires.
   AtomicCell cell;
   StoreHistory history;
-  uint64_t fenced_write;     // The last FencedWriteId that a read of the object observes, or 0.
-  VectorClock shared_clock;  // What the readers of a read-write lock have released.
-  ThreadSet waiters;
+  uint64_t fenced_write;  // The last FencedWriteId that a read of the object observes, or 0.
+  const ObservedStores::RecordedStore* last_recorded_store;
   ThreadSet observers;         // The threads that used it since its last change.
   ThreadSet dependents;        // For BlockedThreads: those whose readiness depends on its state.
   UseCounts use_counts;        // For PollingLoops.
   uint64_t change_step_count;  // The steps up to its last change in a period of TimeSlices.
+  // Most steps use only the members above.
+  VectorClock shared_clock;  // What the readers of a read-write lock have released.
+  ThreadSet waiters;
 };
 
 struct SyncState {

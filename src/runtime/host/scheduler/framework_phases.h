@@ -16,6 +16,8 @@ class FrameworkPhases {
  public:
   FrameworkPhases(SyncState& sync, StackReader& stacks) : sync_(sync), stacks_(stacks) {}
 
+  static bool is_active() { return has_framework_code(); }
+
   // Whether the call of `thread` at `context` belongs to the start or the end.
   bool is_framework_call(ThreadId thread, const Context& context) {
     if (thread != 0 || !has_framework_code()) return false;
@@ -29,8 +31,8 @@ class FrameworkPhases {
   // Returns the part of a segment's heap activity that may lead to an offer. An allocation is no
   // call of the host, so a whole segment is the framework's if it runs from one such call to the
   // next while no other thread exists. Nor does the reuse of a block that it has freed count.
+  // Requires is_active.
   HeapActivity filter_heap_activity(ThreadId thread, const SegmentResult& segment) {
-    if (!has_framework_code()) return segment.heap_activity;
     State next = state_;
     next.is_in_case = sync_.unfinished_threads.size() != 1 ||
                       segment.request.header.service >= Service::kAssertion ||

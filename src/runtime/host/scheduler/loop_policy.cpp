@@ -240,7 +240,7 @@ void LoopPolicy::note_possible_scan(const SegmentResult& segment) {
   }
 }
 
-void LoopPolicy::note_arrival(bool has_polled_clock) {
+void LoopPolicy::note_arrival(uint64_t arrival_hash, bool has_polled_clock) {
   const ThreadId thread = state_.get_running_thread();
   const SuspendedThread& suspended = state_.threads[thread];
   if (has_polled_clock) {
@@ -249,8 +249,8 @@ void LoopPolicy::note_arrival(bool has_polled_clock) {
   }
   // An iteration that has a deviation is not a spin.
   if (!state_.sync.deviations.get_taken_deviations().empty()) state_.spins.note_side_effect(thread);
-  const auto verdict = state_.spins.note_arrival(thread, state_.progress.step_count,
-                                                 suspended.context, suspended.request);
+  const auto verdict = state_.spins.note_arrival(
+      thread, state_.progress.step_count, suspended.context, suspended.request, arrival_hash);
   if (verdict == SpinDetector::Verdict::kUndecided) {
     state_.ending = Ending::kFailedSpeculation;
     return;

@@ -62,8 +62,8 @@ class LoopPolicy {
   // The parts of those two calls that concern PollingLoops.
   bool note_possible_poll(const Operation& operation, bool is_changed);
   void note_possible_scan(const SegmentResult& segment);
-  // The running thread has reached its next visible operation.
-  void note_arrival(bool has_polled_clock);
+  // The running thread has reached its next visible operation, with hash_arrival `arrival_hash`.
+  void note_arrival(uint64_t arrival_hash, bool has_polled_clock);
   // Offers IneffectiveYields if the running thread is about to lose priority by its own yields.
   void offer_ineffective_yields();
 

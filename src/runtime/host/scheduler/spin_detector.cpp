@@ -34,10 +34,11 @@ SpinDetector::SpinDetector(SyncState& sync, uint32_t max_loop_iterations)
     : sync_(sync), max_repeated_spin_count_(std::max(kMaxRepeatedSpinCount, max_loop_iterations)) {}
 
 SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, uint32_t step_count,
-                                                 const Context& context, const Request& request) {
+                                                 const Context& context, const Request& request,
+                                                 uint64_t arrival_hash) {
   UndoLog& undo_log = sync_.undo_log;
   ThreadHistory& history = histories_[thread];
-  const Verdict verdict = find_loop(thread, context, request);
+  const Verdict verdict = find_loop(thread, context, request, arrival_hash);
   if (verdict == Verdict::kUndecided) return verdict;
   if (history.confirmation_steps_left != 0) {
     if (verdict == Verdict::kRunning) {
@@ -177,7 +178,7 @@ bool SpinDetector::needs_replaced_visit(ThreadId thread, uint32_t number) {
   return number - first.number < kVisitCapacity;
 }
 
-void SpinDetector::save_visit(ThreadId thread, uint32_t number) {
+[[gnu::noinline]] void SpinDetector::save_visit(ThreadId thread, uint32_t number) {
   sync_.undo_log.modify(visits_[thread].tags[number % kVisitCapacity / kTagBlockSize]);
   sync_.undo_log.modify(get_visit(thread, number));
 }
@@ -234,13 +235,15 @@ bool SpinDetector::add_fused_steps(ThreadId thread, const FusionPlan& plan,
   return true;
 }
 
-SpinDetector::Verdict SpinDetector::find_loop(ThreadId thread, const Context& context,
-                                              const Request& request) {
+[[gnu::always_inline]] inline SpinDetector::Verdict SpinDetector::find_loop(ThreadId thread,
+                                                                            const Context& context,
+                                                                            const Request& request,
+                                                                            uint64_t arrival_hash) {
   const ThreadHistory& history = histories_[thread];
   Visit& visit = get_visit(thread, history.end);
   if (needs_replaced_visit(thread, history.end)) save_visit(thread, history.end);
   __builtin_prefetch(&get_visit(thread, history.end + kPrefetchedVisitCount), 1);
-  visit.hash = hash_arrival(context, request);
+  visit.hash = arrival_hash;
   visit.is_inexact = false;
   visit.stack = {};
 

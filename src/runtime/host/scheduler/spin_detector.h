@@ -50,9 +50,9 @@ class SpinDetector {
   void set_stack_hashing(StackHashing hashing) { stack_hashing_ = hashing; }
 
   // `thread` has reached its next visible operation. A spinning thread is disabled unless it is
-  // being confirmed.
+  // being confirmed. `arrival_hash` is the result of hash_arrival.
   Verdict note_arrival(ThreadId thread, uint32_t step_count, const Context& context,
-                       const Request& request);
+                       const Request& request, uint64_t arrival_hash);
   // The operation of the last arrival has been executed, on an object that held `old_state`.
   void note_step(const Operation& operation, Word old_state);
   // These four are for StepFusion. The first describes the last step of `thread`.
@@ -212,7 +212,8 @@ class SpinDetector {
   uint32_t& get_tag(ThreadId thread, uint32_t number) const {
     return visits_[thread].tags[number % kVisitCapacity / kTagBlockSize][number % kTagBlockSize];
   }
-  Verdict find_loop(ThreadId thread, const Context& context, const Request& request);
+  Verdict find_loop(ThreadId thread, const Context& context, const Request& request,
+                    uint64_t arrival_hash);
   // These two are for the pending `visit`.
   void hash_stack_top(ThreadId thread, const Context& context, Visit& visit);
   bool has_equal_registers(ThreadId thread, const Visit& visit) const;

@@ -14,13 +14,15 @@ constexpr uint64_t kMaxServiceLoopLength = 256;
 
 void ThreadRunner::run_thread(ThreadId thread, Word reply) {
   bool is_suspended = run_segments(thread, reply);
-  if (state_.step_hook_address != 0 && is_suspended) [[unlikely]]
+  if (state_.step_hook_address != 0 && is_suspended) [[unlikely]] {
     is_suspended = run_step_hook(thread);
+    arrival_hash_ = hash_arrival(state_.threads[thread].context, state_.threads[thread].request);
+  }
   state_.is_first_creation = false;
   state_.blocked.finish_step(thread);
   if (!is_suspended) return;
   const bool is_timed = state_.threads[thread].request.header.wait_mode == WaitMode::kTimed;
-  loops_.note_arrival(time_.has_polled_clock());
+  loops_.note_arrival(arrival_hash_, time_.has_polled_clock());
   if (is_timed) time_.start_wait();
   loops_.offer_ineffective_yields();
   if (is_timed) time_.offer_ineffective_sleeps();
@@ -38,8 +40,12 @@ bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
     suspended.context = segment.context;
     suspended.request = segment.request;
     state_.progress.live_block_count += segment.heap_activity.live_block_change;
-    state_.heap_reuse.add_segment(thread,
-                                  state_.framework_phases.filter_heap_activity(thread, segment));
+    if (FrameworkPhases::is_active()) {
+      state_.heap_reuse.add_segment(thread,
+                                    state_.framework_phases.filter_heap_activity(thread, segment));
+    } else {
+      state_.heap_reuse.add_segment(thread, segment.heap_activity);
+    }
     if (state_.is_detecting) {
       state_.detector.add_segment(state_.get_accessor(thread), segment.accesses,
                                   segment.memoized_accesses, segment.watched_accesses);
@@ -62,7 +68,12 @@ bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
       }
       continue;
     }
-    suspended.object = &state_.sync.get_object(suspended.request.object);
+    if (segment.arrival.object == nullptr) {
+      segment.arrival = {&state_.sync.get_object(segment.request.object),
+                         hash_arrival(segment.context, segment.request)};
+    }
+    suspended.object = segment.arrival.object;
+    arrival_hash_ = segment.arrival.hash;
     if (!header.is_silent || !state_.blocked.is_ready(thread)) {
       if (index == 0) only_segment_ = &segment;
       return true;

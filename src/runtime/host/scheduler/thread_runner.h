@@ -35,6 +35,7 @@ class ThreadRunner {
   // These last for one step.
   uint64_t service_loop_state_hash_ = 0;
   const SegmentResult* only_segment_ = nullptr;
+  uint64_t arrival_hash_ = 0;
   SegmentResult joined_segment_;
   AccessUnion joined_accesses_;
 };

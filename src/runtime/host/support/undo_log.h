@@ -24,20 +24,17 @@ class UndoLog {
 
   // Returns `value` for modification.
   template <typename Type>
-  Type& modify(Type& value) {
+  [[gnu::always_inline]] Type& modify(Type& value) {
     static_assert(std::is_trivially_copyable_v<Type> && sizeof value % 8 == 0 &&
                   sizeof value / 8 < kTagCount);
     if (!is_logging_) return value;
     // Values of different sizes at one address have different indexes.
     const uint64_t address = runtime::to_address(&value);
     uint64_t& tag = saved_tags_[((address >> 3 ^ address >> 13) + sizeof value / 8) % kTagCount];
-    if (tag == address + tag_offset_) return value;
-    tag = address + tag_offset_;
-    const Trailer trailer{reinterpret_cast<uint8_t*>(&value), sizeof value};
-    uint8_t* const top = position_.log_top;
-    std::memcpy(top, &value, sizeof value);
-    std::memcpy(top + sizeof value, &trailer, sizeof trailer);
-    position_.log_top = top + sizeof value + sizeof trailer;
+    if (tag != address + tag_offset_) [[unlikely]] {
+      tag = address + tag_offset_;
+      save_bytes<sizeof value>(reinterpret_cast<uint8_t*>(&value));
+    }
     return value;
   }
 
@@ -99,6 +96,15 @@ class UndoLog {
   static constexpr uint64_t kPrefetchDistance = 1024;
   static constexpr uint64_t kTagCount = 1024;
   static constexpr int kAddressBitCount = 47;
+
+  template <uint64_t kSize>
+  [[gnu::noinline]] void save_bytes(uint8_t* bytes) {
+    const Trailer trailer{bytes, kSize};
+    uint8_t* const top = position_.log_top;
+    std::memcpy(top, bytes, kSize);
+    std::memcpy(top + kSize, &trailer, sizeof trailer);
+    position_.log_top = top + kSize + sizeof trailer;
+  }
 
   void forget_saved_values() {
     marked_arena_top_ = position_.arena_top;

@@ -190,6 +190,7 @@ void SegmentEntry::finish_entry() {
   }
   result.accesses = accesses.individual = individual_accesses;
   result.memoized_accesses = &accesses;
+  result.arrival = {};
   accesses.summarize_accesses(key.thread);
   size_t part_count = 0;
   for_each_footprint_part(inputs, outputs, [&](FootprintPart /*part*/) { ++part_count; });

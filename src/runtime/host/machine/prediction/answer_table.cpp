@@ -18,7 +18,7 @@ ContentHash hash_result(const SegmentResult& result) {
   // The binding fails to compile if a new member is missing here.
   const auto& [context, request, accesses, has_shared_write, is_divisible, has_few_accesses,
                memoized_accesses, watched_accesses, heap_activity, access_count, access_hash,
-               fused_steps] = result;
+               fused_steps, arrival] = result;
   SequenceHash hash;
   add_struct(hash, context);
   add_struct(hash, request);
