@@ -7,7 +7,9 @@ namespace {
 // additional segment changes only one batch.
 constexpr uint64_t kMeanBatchSegmentCount = 16;
 constexpr uint32_t kMaxBatchSize = 128;
-constexpr size_t kItemPrefetchDistance = 4;
+constexpr size_t kItemPrefetchDistance = 8;
+// Between most consecutive items of a thread.
+constexpr uint32_t kMaxTimeIncrement = 4;
 // From this many items on, the result for a range is worth a slot of the table.
 constexpr uint32_t kMinRememberedItemCount = 4;
 // In the unit of get_filter_weight.
@@ -21,56 +23,76 @@ const BulkAccesses kNoBulkAccesses;
 
 }  // namespace
 
-const SegmentAccesses* AccessLog::Item::get_segment() const {
-  return source.is_segment != 0 ? to_pointer<SegmentAccesses>(source.address) : nullptr;
+inline const SegmentAccesses* AccessLog::Item::get_segment() const {
+  return source.kind == Source::kSegment ? to_pointer<SegmentAccesses>(source.value) : nullptr;
 }
 
-std::span<const PageAccess> AccessLog::Item::get_individual_accesses() const {
-  return source.is_segment != 0 ? to_pointer<SegmentAccesses>(source.address)->individual
-                                : std::span(to_pointer<const PageAccess>(source.address), 1);
+[[gnu::always_inline]] inline AccessLog::IndividualAccesses
+AccessLog::Item::get_individual_accesses() const {
+  if (source.kind == Source::kWord) return {nullptr, 1, WordAccess(source.value).to_page_access()};
+  if (source.kind == Source::kAccess) return {to_pointer<PageAccess>(source.value), 1};
+  const std::span<const PageAccess> accesses =
+      to_pointer<SegmentAccesses>(source.value)->individual;
+  return {accesses.data(), accesses.size()};
 }
 
-const BulkAccesses& AccessLog::Item::get_bulk_accesses() const {
-  return source.is_segment != 0 ? to_pointer<SegmentAccesses>(source.address)->bulk
-                                : kNoBulkAccesses;
+inline const BulkAccesses& AccessLog::Item::get_bulk_accesses() const {
+  return source.kind == Source::kSegment ? to_pointer<SegmentAccesses>(source.value)->bulk
+                                         : kNoBulkAccesses;
 }
 
 // Calls visit(span of PageAccess).
 void AccessLog::Item::for_each_part(auto visit) const {
   get_bulk_accesses().for_each_access([&](const PageAccess& access) { visit({&access, 1}); });
-  visit(get_individual_accesses());
+  const IndividualAccesses accesses = get_individual_accesses();
+  visit({accesses.begin(), accesses.size});
 }
 
-inline AccessLog::Item& AccessLog::add_item(const Accessor& accessor, const ContentHash& hash,
-                                            uint64_t weight) {
+[[gnu::noinline]] void AccessLog::ThreadLog::advance_time(uint32_t time) {
+  if (time + kMaxTimeIncrement > indexes_by_time.size()) {
+    indexes_by_time.resize(2 * size_t{time} + kMaxTimeIncrement);
+  }
+  while (counts.last_time < time) indexes_by_time[counts.last_time++] = counts.item_count;
+}
+
+[[gnu::noinline]] void AccessLog::start_batch(ThreadId thread) {
+  if (batch_.size != 0) close_batch();
+  // The closed batch is compared with the present ends of the other threads' logs.
+  if (closed_.size != 0 && closed_.thread != thread) check_closed_batch();
+  const VectorClock& clock = happens_before_.get_clock(thread);
+  has_unordered_sum_ &= batch_.thread == thread && batch_.clock.values == clock.values;
+  batch_ = {thread, 0, clock};
+  thread_limit_ = std::max(thread_limit_, thread + 1);
+  ThreadLog& log = logs_[thread];
+  const size_t size = undo_log_.modify(log.counts).item_count + 1 + kMaxBatchSize;
+  if (size > log.items.size()) log.items.resize(2 * size);
+}
+
+[[gnu::always_inline]] inline AccessLog::Item& AccessLog::add_item(const Accessor& accessor,
+                                                                   const ContentHash& hash,
+                                                                   uint64_t weight) {
   const VectorClock& clock = happens_before_.get_clock(accessor.thread);
-  if (batch_.size == 0 || batch_.thread != accessor.thread || batch_.clock.values != clock.values ||
-      batch_.size == kMaxBatchSize) {
-    if (batch_.size != 0) close_batch();
-    // The closed batch is compared with the present ends of the other threads' logs.
-    if (closed_.size != 0 && closed_.thread != accessor.thread) check_closed_batch();
-    batch_ = {accessor.thread, 0, clock};
-    thread_limit_ = std::max(thread_limit_, accessor.thread + 1);
-    undo_log_.modify(logs_[accessor.thread].counts);
+  if (batch_.size % kMaxBatchSize == 0 || batch_.thread != accessor.thread ||
+      batch_.clock.values != clock.values) [[unlikely]] {
+    start_batch(accessor.thread);
+  }
+  ThreadLog& log = logs_[accessor.thread];
+  ThreadLog::Counts& counts = log.counts;
+  if (accessor.time - counts.last_time <= kMaxTimeIncrement &&
+      counts.last_time + kMaxTimeIncrement <= log.indexes_by_time.size()) [[likely]] {
+    std::fill_n(&log.indexes_by_time[counts.last_time], kMaxTimeIncrement,
+                uint32_t{counts.item_count});
+    counts.last_time = accessor.time;
+  } else {
+    log.advance_time(accessor.time);
   }
   ++batch_.size;
   batch_.hash_sum = batch_.hash_sum + hash;
   batch_.weight += weight;
-
-  ThreadLog& log = logs_[accessor.thread];
-  ThreadLog::Counts& counts = log.counts;
-  if (accessor.time > log.indexes_by_time.size()) [[unlikely]] {
-    log.indexes_by_time.resize(2 * size_t{accessor.time});
-  }
-  while (counts.last_time < accessor.time)
-    log.indexes_by_time[counts.last_time++] = counts.item_count;
-  if (++counts.item_count == log.items.size()) [[unlikely]] {
-    log.items.resize(2 * log.items.size());
-  }
   counts.weight += weight;
-  Item& item = log.items[counts.item_count];
+  Item& item = log.items[++counts.item_count];
   __builtin_prefetch(&item + kItemPrefetchDistance, 1);
-  item.hash_sum = (&item)[-1].hash_sum + (accessor.is_alone ? ContentHash{} : hash);
+  item.hash_sum = accessor.is_alone ? (&item)[-1].hash_sum : (&item)[-1].hash_sum + hash;
   item.time = counts.last_time;
   item.fenced_write = accessor.fenced_write;
   return item;
@@ -80,7 +102,7 @@ void AccessLog::add_segment(const Accessor& accessor, const SegmentAccesses& acc
   if (accesses.weight == 0) return;
   Item& item = add_item(accessor, accesses.hash, accesses.weight);
   item.signature = accesses.signature;
-  item.source = {to_address(&accesses), 1, accessor.is_alone ? 0U : 1U};
+  item.source = {to_address(&accesses), Source::kSegment, accessor.is_alone ? 0U : 1U};
   batch_.last_segment = &accesses;
   if (accesses.hash.low % kMeanBatchSegmentCount == 0) close_batch();
 }
@@ -88,11 +110,20 @@ void AccessLog::add_segment(const Accessor& accessor, const SegmentAccesses& acc
 void AccessLog::add_access(const Accessor& accessor, const PageAccess& access) {
   if (!is_read_or_write(access.kind) || (accessor.is_alone && thread_limit_ == 0)) return;
   Item& item = add_item(accessor, hash_access(access), get_filter_weight(access.bytes));
-  AccessSignature signature;
-  signature.add_access(access);
-  item.signature = signature;
-  item.source = {to_address(&(*undo_log_.allocate<PageAccess>() = access)), 0,
+  item.signature = AccessSignature(access);
+  item.source = {to_address(&(*undo_log_.allocate<PageAccess>() = access)), Source::kAccess,
                  accessor.is_alone ? 0U : 1U};
+}
+
+void AccessLog::add_access(const Accessor& accessor, WordAccess access) {
+  if (accessor.is_alone && thread_limit_ == 0) return;
+  SequenceHash hash;
+  hash.add_word(access.get_bits());
+  hash.add_word(0);
+  const PageAccess page_access = access.to_page_access();
+  Item& item = add_item(accessor, hash.get_value(), get_filter_weight({.lines = 1}));
+  item.signature = AccessSignature(page_access);
+  item.source = {access.get_bits(), Source::kWord, accessor.is_alone ? 0U : 1U};
 }
 
 // Calls visit(log, index of its last item that happens before the batch) for each other thread that
@@ -106,14 +137,17 @@ void AccessLog::for_each_unordered_range(const Batch& batch, auto visit) const {
   }
 }
 
-void AccessLog::close_batch() {
+[[gnu::noinline]] void AccessLog::close_batch() {
   const Batch batch = batch_;
   batch_.size = 0;
-  ContentHash unordered_sum{};
-  for_each_unordered_range(batch, [&](const ThreadLog& log, uint32_t ordered_index) {
-    unordered_sum = unordered_sum + log.items[log.counts.item_count].hash_sum -
-                    log.items[ordered_index].hash_sum;
-  });
+  if (!std::exchange(has_unordered_sum_, true)) {
+    ContentHash sum{};
+    for_each_unordered_range(batch, [&](const ThreadLog& log, uint32_t ordered_index) {
+      sum = sum + log.items[log.counts.item_count].hash_sum - log.items[ordered_index].hash_sum;
+    });
+    unordered_sum_ = sum;
+  }
+  const ContentHash unordered_sum = unordered_sum_;
   if (unordered_sum == ContentHash{}) return;
   const ContentHash key = chain_hashes(batch.hash_sum, unordered_sum);
   // Unlike the table, the segment is in the CPU's cache.
@@ -206,9 +240,9 @@ bool AccessLog::build_union() {
   };
   uint64_t cost = 0;
   for_each_item([&](const Item& item) {
-    cost += item.source.is_segment != 0
-                ? to_pointer<SegmentAccesses>(item.source.address)->weight
-                : get_filter_weight(item.get_individual_accesses().front().bytes);
+    cost += item.get_segment() != nullptr
+                ? item.get_segment()->weight
+                : get_filter_weight(item.get_individual_accesses().begin()->bytes);
     for (const PageAccess& access : item.get_individual_accesses()) {
       cost += (access.page_count - 1) * get_filter_weight(access.bytes);
     }
@@ -324,7 +358,7 @@ void AccessLog::compare_items(const Item& item, const Item& earlier) {
   if (segment != nullptr &&
       !(earlier_segment != nullptr
             ? segment->may_conflict(*earlier_segment)
-            : segment->may_conflict(earlier.get_individual_accesses().front()))) {
+            : segment->may_conflict(*earlier.get_individual_accesses().begin()))) {
     return;
   }
   const size_t suspect_count = suspects_.size();

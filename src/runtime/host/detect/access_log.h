@@ -10,6 +10,7 @@
 #include <functional>
 
 #include "runtime/host/detect/page_histories.h"
+#include "runtime/host/detect/word_access.h"
 #include "runtime/host/shadow/segment_accesses.h"
 #include "runtime/host/shadow/sparse_byte_set.h"
 #include "runtime/host/support/result_table.h"
@@ -33,6 +34,7 @@ class AccessLog {
   // `accesses`, and the masks of `access`, must outlive the schedule.
   void add_segment(const Accessor& accessor, const SegmentAccesses& accesses);
   void add_access(const Accessor& accessor, const PageAccess& access);
+  void add_access(const Accessor& accessor, WordAccess access);
   // Appends the remaining suspects. Call this before a position of the undo log is marked.
   void finish_batch() {
     if (batch_.size != 0) close_batch();
@@ -41,6 +43,7 @@ class AccessLog {
   void resume_after_rollback() {
     batch_.size = closed_.size = 0;
     comparison_cost_ = 0;
+    has_unordered_sum_ = false;
   }
   // Adds all accesses to `histories`.
   void update_histories();
@@ -48,9 +51,21 @@ class AccessLog {
  private:
   // It is assigned as a whole, since the store to one member would wait for a load.
   struct Source {
-    uint64_t address : 62;  // Of a SegmentAccesses or a PageAccess.
-    uint64_t is_segment : 1;
+    enum Kind : uint64_t { kSegment, kAccess, kWord };
+
+    uint64_t value : 61;  // The address of a SegmentAccesses or a PageAccess, or a WordAccess.
+    Kind kind : 2;
     uint64_t is_recorded : 1;  // Otherwise later accesses are not compared with it.
+  };
+
+  // A range of PageAccess.
+  struct IndividualAccesses {
+    const PageAccess* begin() const { return others != nullptr ? others : &word; }
+    const PageAccess* end() const { return begin() + size; }
+
+    const PageAccess* others;
+    size_t size;
+    PageAccess word;
   };
 
   struct Item {
@@ -61,7 +76,7 @@ class AccessLog {
     FencedWriteId fenced_write;
 
     const SegmentAccesses* get_segment() const;  // Null for a single access.
-    std::span<const PageAccess> get_individual_accesses() const;
+    IndividualAccesses get_individual_accesses() const;
     const BulkAccesses& get_bulk_accesses() const;
     void for_each_part(auto visit) const;
   };
@@ -76,10 +91,12 @@ class AccessLog {
       uint64_t item_count;
       uint64_t weight;
     } copied{};  // Of the items that are in histories_.
-    // The items from index 1 on. Those beyond `counts` are left from undone steps.
+    // The items from index 1 on, with room for the open batch. Those beyond `counts` are invalid.
     std::vector<Item> items{Item{}};
     // By a time below `last_time`, the index of the last item up to that time.
     std::vector<uint32_t> indexes_by_time;
+
+    void advance_time(uint32_t time);
   };
 
   // Consecutive items of the log of `thread`.
@@ -122,6 +139,7 @@ class AccessLog {
   };
 
   Item& add_item(const Accessor& accessor, const ContentHash& hash, uint64_t weight);
+  void start_batch(ThreadId thread);
   void close_batch();
   void check_closed_batch();
   void for_each_unordered_range(const Batch& batch, auto visit) const;
@@ -150,6 +168,9 @@ class AccessLog {
   ThreadId thread_limit_ = 0;  // Of all schedules so far.
   Batch batch_{};              // The last items.
   ClosedBatch closed_{};
+  // Of the accesses that are unordered with `batch_`. It lasts while the thread and its clock do.
+  ContentHash unordered_sum_{};
+  bool has_unordered_sum_ = false;
   // During compare_with_ranges.
   std::vector<Range> ranges_;
   std::vector<Range> blocks_;

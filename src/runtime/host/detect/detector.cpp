@@ -133,14 +133,36 @@ void Detector::report_access(const Accessor& accessor, const WatchedAccess& watc
 
 void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, AddressRange range,
                                  const Context& context) {
+  const ThreadId thread = accessor.thread;
+  if (WordAccess::can_represent(range) && monitor_ == nullptr) [[likely]] {
+    const WordAccess word_access(kind, range);
+    const PageAccess access = word_access.to_page_access();
+    memory_.note_checked_access(access);
+    if (!memory_.is_predicted()) filter_.add_access(accessor, word_access);
+    if (const auto owner = find_other_owner(thread, range.begin))
+      filter_stack_access(*owner, access);
+    if (!filter_.get_suspects().empty()) collect_suspects();
+  } else {
+    filter_lines(accessor, kind, range);
+  }
+  if (!watched_.empty()) add_watched_access(accessor, kind, range, context);
+  if (get_dead_range(thread, &context).contains(range.begin)) [[unlikely]] {
+    check_access_below_stack_pointer(thread, kind, range, context);
+  }
+}
+
+[[gnu::noinline]] void Detector::filter_lines(const Accessor& accessor, AccessKind kind,
+                                              AddressRange range) {
   for (uint64_t begin = range.begin, end = 0; begin < range.end; begin = end) {
     end = std::min(range.end, align_up(begin + 1, kLineSize));
     const PageAccess access = make_line_access(kind, {begin, end}, *undo_log_.allocate<uint64_t>());
     filter_host_access(accessor, access);
   }
-  add_watched_access(accessor, kind, range, context);
-  const ThreadId thread = accessor.thread;
-  if (!get_dead_range(thread, &context).contains(range.begin)) return;
+}
+
+[[gnu::noinline]] void Detector::check_access_below_stack_pointer(ThreadId thread, AccessKind kind,
+                                                                  AddressRange range,
+                                                                  const Context& context) {
   const LiveFrames* frames = stacks_.find_live_frames(thread, context);
   if (frames != nullptr && range.begin < frames->program_stack_pointer &&
       stacks_.is_dead_below_frames(thread, context, frames)) {

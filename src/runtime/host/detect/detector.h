@@ -150,6 +150,9 @@ class Detector {
   void report_findings(const Context& context, auto add_findings);
   void report_access(const Accessor& accessor, const WatchedAccess& watched_access);
   void filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
+  void filter_lines(const Accessor& accessor, AccessKind kind, AddressRange range);
+  void check_access_below_stack_pointer(ThreadId thread, AccessKind kind, AddressRange range,
+                                        const Context& context);
   void filter_host_access(const Accessor& accessor, const PageAccess& access);
   void filter_stack_accesses(ThreadId thread, std::span<const PageAccess> accesses);
   void filter_memoized_stack_accesses(ThreadId thread, const SegmentAccesses& accesses,

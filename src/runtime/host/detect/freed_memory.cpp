@@ -48,9 +48,7 @@ void FreedMemory::add_segment(const SegmentAccesses& accesses) {
   add_accesses(accesses.individual);
 }
 
-void FreedMemory::add_verified_segment(const SegmentAccesses& accesses) {
-  check_freed_pages(accesses);
-  if (!accesses.has_heap_events) return;
+[[gnu::noinline]] void FreedMemory::defer_segment(const SegmentAccesses& accesses) {
   if (deferred_.count == deferred_segments_.size()) deferred_segments_.emplace_back();
   deferred_segments_[undo_log_.modify(deferred_).count++] = {&accesses, accesses.hash};
 }

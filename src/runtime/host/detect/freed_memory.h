@@ -28,9 +28,16 @@ class FreedMemory {
   void add_accesses(std::span<const PageAccess> accesses);
   void add_segment(const SegmentAccesses& accesses);
   // These two are for accesses that are known to touch no freed bytes other than those of
-  // set_pages_freed. The allocations and frees are applied only if a later call needs them.
-  void add_verified_segment(const SegmentAccesses& accesses);
-  void add_verified_access(const PageAccess& access) { check_freed_pages(access); }
+  // set_pages_freed. `access` has one page. The allocations and frees are applied only if a later
+  // call needs them.
+  void add_verified_segment(const SegmentAccesses& accesses) {
+    if ((freed_region_filter_ & accesses.region_filter) != 0) check_freed_pages(accesses);
+    if (accesses.has_heap_events) defer_segment(accesses);
+  }
+  void add_verified_access(const PageAccess& access) {
+    if ((freed_region_filter_ & get_region_filter_bit(get_region(access.page))) != 0)
+      check_freed_pages(access);
+  }
   // For a heap block of whole pages.
   void set_pages_freed(PageRange pages, bool is_freed);
 
@@ -102,6 +109,7 @@ class FreedMemory {
     uint32_t applied_count;
   };
 
+  void defer_segment(const SegmentAccesses& accesses);
   void apply_each_deferred_segment();
   Composite compose_events(std::span<const DeferredSegment> segments);
   void apply_events(std::span<const DeferredSegment> segments);

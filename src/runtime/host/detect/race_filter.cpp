@@ -9,15 +9,19 @@ void RaceFilter::enable_memoization(GuestMemory& memory, AccessLog::SuspectPredi
 }
 
 void RaceFilter::add_accesses(const Accessor& accessor, std::span<const PageAccess> accesses) {
-  if (const PageAccess* access = accesses.data();
-      memory_ != nullptr && accesses.size() == 1 && is_read_or_write(access->kind) &&
-      access->page_count == 1 &&
-      (!freed_.may_have_freed_bytes(access->page) || memory_->verify_host_access(*access))) {
-    freed_.add_verified_access(*access);
-  } else {
-    freed_.add_accesses(accesses);
-  }
+  freed_.add_accesses(accesses);
   check_for_races(accessor, accesses);
+}
+
+void RaceFilter::add_access(const Accessor& accessor, WordAccess word_access) {
+  const PageAccess access = word_access.to_page_access();
+  if (!log_) return add_accesses(accessor, {&access, 1});
+  if (!freed_.may_have_freed_bytes(access.page) || memory_->verify_host_access(access)) {
+    freed_.add_verified_access(access);
+  } else {
+    freed_.add_accesses({&access, 1});
+  }
+  log_->add_access(accessor, word_access);
 }
 
 void RaceFilter::add_segment(const Accessor& accessor, const SegmentAccesses& accesses,
@@ -27,7 +31,11 @@ void RaceFilter::add_segment(const Accessor& accessor, const SegmentAccesses& ac
   } else {
     freed_.add_segment(accesses);
   }
-  if (!ignores_read_races) return log_->add_segment(accessor, accesses);
+  ignores_read_races ? add_writes(accessor, accesses) : log_->add_segment(accessor, accesses);
+}
+
+[[gnu::noinline]] void RaceFilter::add_writes(const Accessor& accessor,
+                                              const SegmentAccesses& accesses) {
   accesses.for_each_access([&](const PageAccess& access) {
     if (access.kind != AccessKind::kRead) log_->add_access(accessor, access);
   });

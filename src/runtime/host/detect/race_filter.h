@@ -24,6 +24,7 @@ class RaceFilter {
 
   // The masks must outlive the schedule.
   void add_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
+  void add_access(const Accessor& accessor, WordAccess access);
   // Has the effect of add_accesses, for the segment that has just run. It requires
   // enable_memoization and an undo log that is logging. `accesses` must outlive the schedule.
   void add_segment(const Accessor& accessor, const SegmentAccesses& accesses,
@@ -47,6 +48,7 @@ class RaceFilter {
   std::vector<PageGranules>& get_suspects() { return suspects_; }
 
  private:
+  void add_writes(const Accessor& accessor, const SegmentAccesses& accesses);
   void check_for_races(const Accessor& accessor, std::span<const PageAccess> accesses);
 
   UndoLog& undo_log_;

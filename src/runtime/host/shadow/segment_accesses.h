@@ -12,6 +12,9 @@ namespace heddle::runtime {
 // A Bloom filter of pages for each kind from kRead to kAtomicWrite.
 class AccessSignature {
  public:
+  AccessSignature() = default;
+  explicit AccessSignature(const PageAccess& access) { add_access(access); }
+
   void add_access(const PageAccess& access) {
     if (!is_read_or_write(access.kind)) return;
     const auto bit = uint64_t{1} << (uint64_t{access.page} * 0x9e3779b97f4a7c15 >> 58);
