@@ -1,5 +1,7 @@
 #pragma once
 
+#include <immintrin.h>
+
 #include <cstring>
 #include <utility>
 
@@ -34,6 +36,26 @@ uint64_t hash_words(const Type& value) {
             ...);
   };
   return hash_pairs(std::make_index_sequence<(sizeof value + 15) / 16>());
+}
+
+// As operator== for a small struct without padding.
+template <typename Type>
+bool has_equal_words(const Type& left, const Type& right) {
+  static_assert(std::has_unique_object_representations_v<Type> && sizeof left % 8 == 0);
+  const auto get_difference = [&]<typename Part>(size_t offset, Part part) {
+    Part other;
+    std::memcpy(&part, reinterpret_cast<const char*>(&left) + offset, sizeof part);
+    std::memcpy(&other, reinterpret_cast<const char*>(&right) + offset, sizeof part);
+    return part ^ other;
+  };
+  __m256i vectors{};
+  uint64_t words = 0;
+  size_t offset = 0;
+  for (; offset + sizeof vectors <= sizeof left; offset += sizeof vectors) {
+    vectors |= get_difference(offset, __m256i{});
+  }
+  for (; offset < sizeof left; offset += sizeof words) words |= get_difference(offset, uint64_t{});
+  return words == 0 && _mm256_testz_si256(vectors, vectors) != 0;
 }
 
 }  // namespace heddle::runtime

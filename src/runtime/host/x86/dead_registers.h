@@ -14,30 +14,30 @@ class DeadRegisterFilter {
   explicit DeadRegisterFilter(GuestCode& code) : code_(code) {}
 
   // Sets the registers that are dead at context.rip to 0.
-  void clear_dead_registers(Context& context) {
-    const Site& site = get_site(context.rip);
-    if (site.address != context.rip || (site.dead_registers & kCalleeSaved) != 0)
-      clear_at_site(context.rip, context);
-  }
+  void clear_dead_registers(Context& context) { clear_at_site(get_site(context.rip), context); }
   // The same within a segment, before the instruction at `address`.
   void clear_dead_registers(uint64_t address, Context& context, ScratchRegisters& scratch);
 
  private:
-  static constexpr StateSet kCalleeSaved = to_state(kRbx) | to_state(kRbp) | to_state(kR12) |
-                                           to_state(kR13) | to_state(kR14) | to_state(kR15);
-
   struct Site {
     uint64_t address;
     StateSet dead_registers;
+    std::array<int8_t, 8> dead_words;  // -1 for each dead one of the first words of a Context.
   };
 
-  Site& get_site(uint64_t address) { return sites_[combine_hashes(address, 0) % sites_.size()]; }
-  // Returns a function that clears a register if that is dead at `address`.
-  auto make_register_filter(uint64_t address, uint64_t stack_pointer);
-  void clear_at_site(uint64_t address, Context& context);
+  const Site& get_site(uint64_t address) {
+    Site& site = sites_[address * 0x9e3779b97f4a7c15 >> (64 - kSiteCountLog)];
+    if (site.address != address) [[unlikely]]
+      site = analyze_site(address);
+    return site;
+  }
+  Site analyze_site(uint64_t address);
+  static void clear_at_site(const Site& site, Context& context);
+
+  static constexpr int kSiteCountLog = 12;
 
   GuestCode& code_;
-  std::array<Site, 1024> sites_{};
+  std::array<Site, 1 << kSiteCountLog> sites_{};
 };
 
 }  // namespace heddle::runtime

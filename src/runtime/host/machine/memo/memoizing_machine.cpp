@@ -264,7 +264,7 @@ const SegmentResult& MemoizingMachine::simulate_system_call(const SegmentResult&
   return edited_result_;
 }
 
-bool MemoizingMachine::read_word(uint64_t address, uint32_t size, Word& value) {
+bool MemoizingMachine::read_parts(uint64_t address, uint32_t size, Word& value) {
   if (!has_snapshot_) return native_machine_.read_word(address, size, value);
   Word result = 0;
   const bool is_read = for_each_word_part(address, size, [&](WordPart part, uint64_t shift) {
@@ -287,7 +287,7 @@ inline bool MemoizingMachine::read_part(WordPart part, uint64_t& value) {
   return bytes != nullptr;
 }
 
-bool MemoizingMachine::write_word(const WordWrite& write) {
+bool MemoizingMachine::write_parts(const WordWrite& write) {
   if (!has_snapshot_) return native_machine_.write_word(write);
   return for_each_word_part(write.address, write.size, [&](WordPart part, uint64_t shift) {
     return permits_access(memory_.get_protections().get_value(part.address / kPageSize), true) &&

@@ -39,8 +39,20 @@ class MemoizingMachine final : public Machine {
   // Unless `plan` is null, run_segment runs its steps, and needs FusionRunner::hash_plan as
   // `reply`.
   void set_fusion_plan(const FusionPlan* plan) { fusion_plan_ = plan; }
-  bool read_word(uint64_t address, uint32_t size, Word& value) override;
-  bool write_word(const WordWrite& write) override;
+  bool read_word(uint64_t address, uint32_t size, Word& value) override {
+    uint64_t word = 0;
+    if (!can_follow_word(address, size) || !follower_->follow_read({address, size}, word)) {
+      return read_parts(address, size, value);
+    }
+    value = word;
+    return true;
+  }
+  bool write_word(const WordWrite& write) override {
+    return (can_follow_word(write.address, write.size) &&
+            follower_->follow_write({write.address, write.size},
+                                    static_cast<uint64_t>(write.value))) ||
+           write_parts(write);
+  }
   PageProtection get_protection(uint64_t page) const override {
     return (has_snapshot_ ? memory_.get_protections() : native_machine_.get_protections())
         .get_value(page);
@@ -102,6 +114,14 @@ class MemoizingMachine final : public Machine {
 
   // The tape has only the calls between segments.
   bool is_taping() const { return has_snapshot_ && !is_in_segment_; }
+
+  bool can_follow_word(uint64_t address, uint32_t size) const {
+    return is_taping() && address % sizeof(uint64_t) + size - 1 < sizeof(uint64_t) &&
+           kGuestMemory.contains(address) &&
+           memory_.get_protections().get_value(address / kPageSize) == PageProtection::kReadWrite;
+  }
+  bool read_parts(uint64_t address, uint32_t size, Word& value);
+  bool write_parts(const WordWrite& write);
 
   // While fused steps run, the inputs of a query are inputs of their segment.
   void mark_query_input(AddressRange range) const;

@@ -18,7 +18,10 @@ struct SegmentKey {
   Context context;
   uint64_t thread;
 
-  bool operator==(const SegmentKey&) const = default;
+  bool operator==(const SegmentKey& other) const {
+    return has_equal_words(context, other.context) && reply == other.reply &&
+           thread == other.thread;
+  }
   uint64_t get_hash() const { return hash_bytes(this, sizeof *this); }
 };
 
@@ -164,8 +167,11 @@ struct SegmentEntry {
   } links;
 
   void prefetch_followed_members() const {
-    const uint64_t begin = to_address(this) & -kLineSize;
-    prefetch_bytes(to_pointer(begin), runtime::to_address(&accesses.individual) - begin);
+    // The entry is aligned to 16 bytes.
+    constexpr uint64_t kSize = sizeof usage + sizeof watch + sizeof outline + sizeof footprint +
+                               sizeof key + sizeof result + offsetof(SegmentAccesses, pages) +
+                               kLineSize - 16;
+    prefetch_bytes(this, kSize);
   }
   bool is_applicable(const SegmentKey& current_key, VersionedMemory& memory) const {
     if (key != current_key) return false;

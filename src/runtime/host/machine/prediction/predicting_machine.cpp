@@ -143,7 +143,7 @@ const SegmentResult& PredictingMachine::run_segment(ThreadId thread, const Conte
   if (!is_recording_) return run_real_segment(thread, context, reply);
   ThreadState& state = get_state();
   add_clock(state);
-  if (state.last_result == nullptr || context != state.last_result->context) {
+  if (state.last_result == nullptr || !has_equal_words(context, state.last_result->context)) {
     state.calls.add_hash(hash_content(&context, sizeof context));
   }
   add_value(state.calls, kSegmentTag, reply);
@@ -277,7 +277,12 @@ void PredictingMachine::list_tracked_writes(ExecutedSegment& segment) {
 }
 
 bool PredictingMachine::read_word(uint64_t address, uint32_t size, Word& value) {
-  if (!is_active()) return real_machine_.read_word(address, size, value);
+  return is_active() ? read_recorded_word(address, size, value)
+                     : real_machine_.read_word(address, size, value);
+}
+
+[[gnu::noinline]] bool PredictingMachine::read_recorded_word(uint64_t address, uint32_t size,
+                                                             Word& value) {
   ThreadState& state = get_state();
   const bool has_hint =
       state.last_result != nullptr && address == state.last_result->request.object;
@@ -301,7 +306,12 @@ bool PredictingMachine::read_word(uint64_t address, uint32_t size, Word& value) 
 }
 
 bool PredictingMachine::probe_word(uint64_t address, uint32_t size, Word& value) {
-  if (!is_recording_) return real_machine_.read_word(address, size, value);
+  return is_recording_ ? probe_tracked_word(address, size, value)
+                       : real_machine_.read_word(address, size, value);
+}
+
+[[gnu::noinline]] bool PredictingMachine::probe_tracked_word(uint64_t address, uint32_t size,
+                                                             Word& value) {
   const uint64_t shift = 8 * (address % TrackedWords::kWordSize);
   TrackedWord* word = is_predicted_ ? words_.find_word(address) : &words_.track_word(address);
   if (word != nullptr && shift + 8 * size <= 64) {
@@ -317,7 +327,10 @@ bool PredictingMachine::probe_word(uint64_t address, uint32_t size, Word& value)
 }
 
 bool PredictingMachine::write_word(const WordWrite& write) {
-  if (!is_active()) return real_machine_.write_word(write);
+  return is_active() ? write_recorded_word(write) : real_machine_.write_word(write);
+}
+
+[[gnu::noinline]] bool PredictingMachine::write_recorded_word(const WordWrite& write) {
   ThreadState& state = get_state();
   add_value(state.calls, kWriteTag ^ uint64_t{write.size} << kSizeShift ^ write.address,
             write.value);

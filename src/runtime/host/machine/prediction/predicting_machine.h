@@ -127,6 +127,10 @@ class PredictingMachine final : public Machine {
   uint32_t get_step_index(ThreadStep step) const {
     return logs_[step.thread].step_indexes[step.number];
   }
+  // The calls while the machine is recording.
+  bool read_recorded_word(uint64_t address, uint32_t size, Word& value);
+  bool probe_tracked_word(uint64_t address, uint32_t size, Word& value);
+  bool write_recorded_word(const WordWrite& write);
   void add_clock(ThreadState& state);
   void add_changed_clock(ThreadState& state);
   // Returns null if the prediction has failed.

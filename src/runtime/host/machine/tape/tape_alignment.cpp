@@ -16,19 +16,33 @@ constexpr uint64_t kPermutationGainDivisor = 2;
 constexpr uint64_t kRecentGainDivisor = 4;
 constexpr uint64_t kLastGainDivisor = 64;
 constexpr uint64_t kPairGainDivisor = 32;
+constexpr uint32_t kFailuresPerSkippedSearch = 8;
+constexpr uint32_t kMaxSkippedSearchCount = 16;
 
 }  // namespace
 
 void TapeFollower::find_reference() {
-  const auto keys = std::span(keys_).last(kKeyKindCount);
-  if (try_indexed_reference(keys[kAllSegments].hash, kPermutationGainDivisor) ||
-      try_indexed_reference(keys[kRecentSegments].hash, kRecentGainDivisor) ||
-      try_indexed_reference(keys[kLastSegments].hash, kLastGainDivisor)) {
-    return;
+  if (search_.skipped_count != 0) {
+    --search_.skipped_count;
+  } else if (search_references()) {
+    search_ = {};
+  } else {
+    search_.skipped_count =
+        std::min(++search_.failure_count / kFailuresPerSkippedSearch, kMaxSkippedSearchCount);
+  }
+}
+
+bool TapeFollower::search_references() {
+  using enum SegmentContext::KeyKind;
+  const auto keys = contexts_.back().get_keys();
+  if (try_indexed_reference(keys[kAllSegments], kPermutationGainDivisor) ||
+      try_indexed_reference(keys[kRecentSegments], kRecentGainDivisor) ||
+      try_indexed_reference(keys[kLastSegments], kLastGainDivisor)) {
+    return true;
   }
   const std::optional<TapeStore::Position> position = search_last_reference();
-  if (position && try_reference(*position, kMinSearchCost)) return;
-  try_indexed_reference(keys[kLastPair].hash, kPairGainDivisor);
+  return (position && try_reference(*position, kMinSearchCost)) ||
+         try_indexed_reference(keys[kLastPair], kPairGainDivisor);
 }
 
 // The alignments of a schedule may cost a part of the possible gain, and of the cost of its hits.
@@ -113,8 +127,9 @@ bool TapeFollower::try_reference(TapeStore::Position position, uint64_t max_cost
   differences_.add_gaps(comparison_.get_gaps(), freed_memory_);
   alignment_ = {position, end_};
   next_mutation_ = next_ = position.event;
-  prefetched_.fill(position.event - 1);
-  for (size_t index = 0; index < prefetched_.size(); ++index) prefetch_segments();
+  last_prefetched_ = position.event - 1;
+  prefetched_.fill(last_prefetched_);
+  for (size_t index = 0; index < 2 * prefetched_.size(); ++index) prefetch_segments();
   return true;
 }
 

@@ -33,11 +33,17 @@ class TapeDifferences {
     return expand_byte_mask(values_.get_mask(part.get_line_address()) >> part.address % kLineSize) &
            part.get_value_mask();
   }
+  // Returns false if no byte in the line of `part` differs.
+  bool may_differ(WordPart part) const {
+    return (values_.get_lines(part.address / kPageSize) & get_line_bit(part.address)) != 0;
+  }
   // `input` is an input of a query.
   bool intersects(const TapeEvent& input) const;
   bool may_be_freed(uint64_t line_address, uint64_t mask) const {
     return !freed_.empty() && (freed_.get_mask(line_address) & mask) != 0;
   }
+
+  bool has_freed_bytes() const { return !freed_.empty(); }
 
   // The others are for the tape's next mutation, which the current schedule makes too.
   // Returns false if the inputs and outputs of `entry` are certain to have no differing byte.

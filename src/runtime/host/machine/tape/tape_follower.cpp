@@ -12,7 +12,7 @@ constexpr uint64_t kMinHitCost = 100;
 constexpr uint64_t kHitCostPerLine = 4;
 // Of storing a tape, with the memory that it takes from other tapes.
 constexpr uint64_t kStoredEventCost = 1;
-constexpr uint64_t kStoredKeyCost = 3;
+constexpr uint64_t kStoredContextCost = 12;
 // The first touch of a page is costly, so the store grows by only about 5 MB per second.
 constexpr uint64_t kInitialStoreBytes = 4 * kMebibyte;
 constexpr uint64_t kTicksPerStoreByte = 512;
@@ -35,13 +35,6 @@ inline const TapeEvent* TapeFollower::find_observation(const TapeEvent& event) {
     if (other->has_kind_and_argument_of(event)) return (next_ = other + 1) - 1;
   }
   return nullptr;
-}
-
-inline void TapeFollower::follow_mutation(const TapeEvent* event) {
-  if (first_deferred_ == nullptr) first_deferred_ = end_;
-  *end_++ = *event;
-  next_mutation_ = next_ = event + 1;
-  alignment_->own_event = end_;
 }
 
 void TapeFollower::end_alignment() {
@@ -75,20 +68,21 @@ bool TapeFollower::add_followed_segment(const SegmentEntry& entry) {
 
 // A followed segment mostly waits for memory, so the later ones are fetched in two stages.
 void TapeFollower::prefetch_segments() {
-  const TapeEvent* event = std::max(prefetched_.back(), next_ - 1);
+  const TapeEvent* event = std::max(last_prefetched_, next_ - 1);
   if (event->get_kind() == TapeEvent::kEnd) return;
   do {
     ++event;
   } while (event->get_kind() != TapeEvent::kSegment && event->get_kind() != TapeEvent::kEnd);
-  prefetched_ = {prefetched_[1], prefetched_[2], prefetched_[3], event};
+  last_prefetched_ = event;
   if (event->get_kind() == TapeEvent::kSegment) event->get_entry()->prefetch_followed_members();
-  const TapeEvent* earlier = prefetched_[1];
-  if (earlier->get_kind() == TapeEvent::kSegment && differences_.has_values() &&
-      cache_.has_entry(earlier->get_argument())) {
-    const SegmentEntry& entry = *earlier->get_entry();
-    prefetch_bytes(entry.footprint.data(), std::span(entry.footprint).size_bytes());
-    __builtin_prefetch(entry.accesses.pages.data());
-  }
+  const TapeEvent* earlier =
+      std::exchange(prefetched_[++prefetch_count_ % prefetched_.size()], event);
+  if (earlier->get_kind() != TapeEvent::kSegment || !cache_.has_entry(earlier->get_argument()))
+    return;
+  const SegmentEntry& entry = *earlier->get_entry();
+  prefetch_bytes(entry.footprint.data(), 2 * kLineSize);
+  prefetch_bytes(entry.result.arrival.object, 3 * kLineSize);
+  if (differences_.has_freed_bytes()) __builtin_prefetch(entry.accesses.pages.data());
 }
 
 void TapeFollower::add_applied_segment(const SegmentEntry& entry, bool is_new) {
@@ -97,26 +91,27 @@ void TapeFollower::add_applied_segment(const SegmentEntry& entry, bool is_new) {
   append_segment(entry);
   const uint64_t cost = kMinHitCost + kHitCostPerLine * TapeDifferences::count_lines(entry);
   (is_new ? costs_.miss_cost : costs_.hit_cost) += cost;
-  if (is_new) return;
-  for (const TapeStore::Key& key : std::span(keys_).last(kKeyKindCount))
-    store_.prefetch_slot(key.hash);
+  if (is_new || search_.skipped_count != 0) return;
+  for (const uint64_t hash : contexts_.back().get_keys()) store_.prefetch_slot(hash);
 }
 
 // The last event of the tape is that of `entry`.
 inline void TapeFollower::append_segment(const SegmentEntry& entry) {
   const uint64_t hash = AddressHash()(entry.usage.serial_number);
-  const uint64_t index = end_ - 1 - begin_;
-  auto& [states, path_hash_sum] = undo_log_.modify(hashes_);
+  auto& [context, path_hash_sum] = undo_log_.modify(hashes_);
   path_hash_sum += entry.usage.path_hash;
   ThreadHashes& hashes = undo_log_.modify(thread_hashes_[entry.key.thread]);
   const uint64_t recent_hash = (hashes.recent_segments << 64 / kRecentSegmentCount) + hash;
-  states[kLastSegments] += hash - std::exchange(hashes.last_segment, hash);
-  states[kRecentSegments] += recent_hash - std::exchange(hashes.recent_segments, recent_hash);
-  states[kAllSegments] += hash;
-  for (uint64_t kind = 0; kind < kKeyKindCount; ++kind) {
-    keys_.push_back({combine_hashes(states[kind], hash + kind), index});
-  }
-  states[kLastPair] = hash;
+  const SegmentContext next{{context.segment_hash,
+                             context.states[SegmentContext::kLastSegments] + hash -
+                                 std::exchange(hashes.last_segment, hash),
+                             context.states[SegmentContext::kRecentSegments] + recent_hash -
+                                 std::exchange(hashes.recent_segments, recent_hash),
+                             context.states[SegmentContext::kAllSegments] + hash},
+                            hash,
+                            static_cast<uint64_t>(end_ - 1 - begin_)};
+  context = next;
+  contexts_.push_back(next);
 }
 
 void TapeFollower::end_tape() {
@@ -220,19 +215,20 @@ void TapeFollower::roll_back(uint64_t position) {
       break;
     }
   }
-  keys_.clear();
+  contexts_.clear();
+  search_ = {};
   costs_ = {};
 }
 
 void TapeFollower::offer_tape() {
   const TapeSpan events(begin_, end_);
   const uint64_t avoidable_cost = costs_.hit_cost + costs_.miss_cost + costs_.alignment_cost;
-  if (avoidable_cost > kStoredEventCost * events.size() + kStoredKeyCost * keys_.size() ||
+  if (avoidable_cost > kStoredEventCost * events.size() + kStoredContextCost * contexts_.size() ||
       (alignment_ && store_.is_old(alignment_->reference))) {
     end_alignment();
     alignment_.reset();
     const uint64_t store_bytes = kInitialStoreBytes + counters_[kTotalTicks] / kTicksPerStoreByte;
-    if (const auto id = store_.add_tape(events, keys_, store_bytes))
+    if (const auto id = store_.add_tape(events, contexts_, store_bytes))
       unchanged_prefixes_.push_back({*id, events.size()});
   }
 }

@@ -45,6 +45,24 @@ class TapeFollower {
   // For a segment that leaves guest memory in an undefined state.
   void end_tape();
 
+  // These two handle the usual call, which is the reference's next event, and else return false.
+  bool follow_read(WordPart part, uint64_t& value) {
+    if (next_ == nullptr || !next_->has_kind_and_argument_of({TapeEvent::kRead, part, 0}) ||
+        differences_.may_differ(part)) {
+      return false;
+    }
+    value = next_->get_value();
+    *end_++ = *next_++;
+    return true;
+  }
+  bool follow_write(WordPart part, uint64_t value) {
+    if (next_ == nullptr || differences_.may_differ(part) ||
+        *next_ != TapeEvent(TapeEvent::kWrite, part, value & part.get_value_mask())) {
+      return false;
+    }
+    follow_mutation(next_);
+    return true;
+  }
   // These two return false if the page is not mapped, or the host may not write to it.
   bool read_word(WordPart part, uint64_t& value);
   bool write_word(WordPart part, uint64_t value);
@@ -79,15 +97,6 @@ class TapeFollower {
   uint64_t get_size_bytes() const { return store_.get_size_bytes(); }
 
  private:
-  // What the keys of a segment's position identify, in their order in keys_.
-  enum KeyKind {
-    kLastPair,        // It and the segment before.
-    kLastSegments,    // The last segment of each thread, which nearly determine the rest.
-    kRecentSegments,  // The last few of each thread, which tell more about its data.
-    kAllSegments,     // The multiset of all segments so far.
-    kKeyKindCount,
-  };
-
   struct ThreadHashes {
     uint64_t last_segment;
     uint64_t recent_segments;
@@ -109,12 +118,18 @@ class TapeFollower {
   const TapeEvent* find_next_mutation() const;
   // Returns the reference's next observation with the kind and argument of `event`, or null.
   const TapeEvent* find_observation(const TapeEvent& event);
-  void follow_mutation(const TapeEvent* event);
+  void follow_mutation(const TapeEvent* event) {
+    if (first_deferred_ == nullptr) first_deferred_ = end_;
+    *end_++ = *event;
+    next_mutation_ = next_ = event + 1;
+    alignment_->own_event = end_;
+  }
   void end_alignment();
   void append_segment(const SegmentEntry& entry);
   void prefetch_segments();
 
   // In tape_alignment.cpp.
+  bool search_references();
   std::optional<TapeStore::Position> search_last_reference() const;
   // `position` has the last segment of the current tape.
   bool try_reference(TapeStore::Position position, uint64_t max_cost);
@@ -139,11 +154,11 @@ class TapeFollower {
   TapeEvent* query_inputs_ = begin_;
   const TapeEvent* known_query_ = nullptr;  // The same query on the reference, or null.
   struct Hashes {
-    std::array<uint64_t, kKeyKindCount> key_states;
+    SegmentContext context;  // Of the last segment.
     uint64_t path_hash_sum;
   } hashes_{};
   std::array<ThreadHashes, kMaxThreadCount> thread_hashes_{};
-  std::vector<TapeStore::Key> keys_;  // Since the last rollback.
+  std::vector<SegmentContext> contexts_;  // Since the last rollback.
 
   // These two are null unless the schedule is aligned. The first follows the last common mutation,
   // and the second the last common observation after that.
@@ -155,7 +170,14 @@ class TapeFollower {
   std::vector<CommonPrefix> unchanged_prefixes_;
   bool touches_differences_ = false;  // Whether the result of find_segment may.
   // The reference's next segments, whose entries are being fetched.
-  std::array<const TapeEvent*, 4> prefetched_{};
+  const TapeEvent* last_prefetched_ = nullptr;
+  std::array<const TapeEvent*, 2> prefetched_{};  // The last ones, in a ring.
+  uint64_t prefetch_count_ = 0;
+  // After many failed searches for a reference, the next ones are skipped.
+  struct Search {
+    uint32_t failure_count;
+    uint32_t skipped_count;
+  } search_{};
 
   // Since the last rollback, in the unit of TapeDifferences::count_lines.
   struct Costs {

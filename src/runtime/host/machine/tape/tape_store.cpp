@@ -20,7 +20,8 @@ TapeStore::TapeStore(uint64_t max_bytes)
       slots_(reinterpret_cast<Slot*>(
           reserve_growing_memory(max_capacity_ / kEventsPerSlot * sizeof(Slot)))) {}
 
-std::optional<uint64_t> TapeStore::add_tape(TapeSpan events, std::span<const Key> keys,
+std::optional<uint64_t> TapeStore::add_tape(TapeSpan events,
+                                            std::span<const SegmentContext> contexts,
                                             uint64_t preferred_bytes) {
   const uint64_t size = events.size() + 1;
   if (size > max_capacity_ / kMinTapeCount) return std::nullopt;
@@ -31,9 +32,11 @@ std::optional<uint64_t> TapeStore::add_tape(TapeSpan events, std::span<const Key
   const uint64_t offset = end_offset_;
   tapes_.push_back({{offset, end_offset_ += size}, index});
   grow_index();
-  for (const Key& key : keys) {
-    slots_[key.hash & (slot_count_ - 1)] = std::bit_cast<Slot>(
-        (key.hash >> kTagShift << kTagShift) | (offset + key.index) % (uint64_t{1} << kTagShift));
+  for (const SegmentContext& context : contexts) {
+    for (const uint64_t key : context.get_keys()) {
+      slots_[key & (slot_count_ - 1)] = std::bit_cast<Slot>(
+          (key >> kTagShift << kTagShift) | (offset + context.index) % (uint64_t{1} << kTagShift));
+    }
   }
   return offset;
 }

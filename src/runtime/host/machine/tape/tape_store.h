@@ -9,13 +9,33 @@
 
 namespace heddle::runtime {
 
+// What precedes a segment on its tape.
+struct SegmentContext {
+  // What its keys in the index identify.
+  enum KeyKind {
+    kLastPair,        // It and the segment before.
+    kLastSegments,    // The last segment of each thread, which nearly determine the rest.
+    kRecentSegments,  // The last few of each thread, which tell more about its data.
+    kAllSegments,     // The multiset of all segments so far.
+    kKeyKindCount,
+  };
+  using Hashes = std::array<uint64_t, kKeyKindCount>;
+
+  Hashes get_keys() const {
+    Hashes keys;
+    for (uint64_t kind = 0; kind < kKeyKindCount; ++kind) {
+      keys[kind] = combine_hashes(states[kind], segment_hash + kind);
+    }
+    return keys;
+  }
+
+  Hashes states;
+  uint64_t segment_hash;
+  uint64_t index;  // Of its event.
+};
+
 class TapeStore {
  public:
-  struct Key {
-    uint64_t hash;
-    uint64_t index;  // Of a segment on its tape.
-  };
-
   struct Position {
     const TapeEvent* begin;  // Of the tape.
     const TapeEvent* event;
@@ -27,7 +47,7 @@ class TapeStore {
 
   // Invalidates all Positions. Returns the ID of the new tape unless it is too long. The store
   // grows up to `preferred_bytes`, or until a few such tapes fit, and then drops the oldest ones.
-  std::optional<uint64_t> add_tape(TapeSpan events, std::span<const Key> keys,
+  std::optional<uint64_t> add_tape(TapeSpan events, std::span<const SegmentContext> contexts,
                                    uint64_t preferred_bytes);
 
   // Returns the position that was last added with `hash`, if it has `event`.
