@@ -37,14 +37,20 @@ def find_compile_command(source_path: Path) -> list[str]:
 
 
 def build_mutant(defect: dict[str, str], target: str, output_path: Path) -> None:
-    source_path = SOURCE_DIRECTORY / defect["file"]
-    before, after = source_path.read_text().split(defect["original"])
-    mutant_path = output_path.with_name("mutant" + source_path.suffix)
-    object_path = mutant_path.with_suffix(".o")
+    before, after = (SOURCE_DIRECTORY / defect["file"]).read_text().split(defect["original"])
+    # The include path finds a header's copy first, and the unity file names that of a source file.
+    overlay_directory = output_path.with_name("overlay")
+    mutant_path = overlay_directory / defect["file"]
+    mutant_path.parent.mkdir(parents=True)
     mutant_path.write_text(before + defect["mutated"] + after)
+    object_path = overlay_directory / "mutant.o"
 
+    source_path = SOURCE_DIRECTORY / defect.get("includer", defect["file"])
     *command, input_path = find_compile_command(source_path)
-    if Path(input_path) != source_path:
+    if "includer" in defect:
+        command.append(f"-iquote{overlay_directory}/src")
+        mutant_path = Path(input_path)
+    elif Path(input_path) != source_path:
         # The other files of a unity build may have inlined the original code.
         unity_text = Path(input_path).read_text().replace(str(source_path), str(mutant_path))
         mutant_path = mutant_path.with_stem("unity")

@@ -69,15 +69,21 @@ TEST(TapeStoreTest, FindsWholeRecentTapesAndNoOverwrittenOne) {
   RandomSets random(1);
   TapeStore store(400 * 1024);  // The store grows, and then has this size.
   std::vector<Tape> tapes;
+  std::vector<SegmentContext::Hashes> keys;
   for (uint64_t count = 0; count < 300; ++count) {
     const Tape& tape =
         tapes.emplace_back(make_tape(count * kSerialNumbersPerTape, 1 + random.draw_below(900)));
-    const TapeStore::Key key{count << 48 | count, tape.size() / 2};
-    store.add_tape(tape, {&key, 1}, count * 2000);
+    const SegmentContext context{.segment_hash = AddressHash()(count), .index = tape.size() / 2};
+    keys.push_back(context.get_keys());
+    store.add_tape(tape, {&context, 1}, count * 2000);
     uint64_t found_event_count = 0;
     for (uint64_t index = 0; index <= count; ++index) {
       const Tape& expected = tapes[index];
-      const auto position = store.find_position(index << 48 | index, expected[expected.size() / 2]);
+      // A later tape may have taken the slots of some keys.
+      std::optional<TapeStore::Position> position;
+      for (const uint64_t key : keys[index]) {
+        if (!position) position = store.find_position(key, expected[expected.size() / 2]);
+      }
       ASSERT_TRUE(position || index + 2 < count) << index << " of " << count;
       if (!position) continue;
       ASSERT_EQ(Tape(position->begin, position->end), expected);
