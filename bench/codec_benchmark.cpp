@@ -9,6 +9,7 @@
 #include "search/explorer/tree_walk.h"
 #include "storage/verifier/listing_writer.h"
 #include "storage/verifier/record_merger.h"
+#include "storage/verifier/tree_auditor.h"
 #include "support/synthetic_executor.h"
 
 namespace heddle {

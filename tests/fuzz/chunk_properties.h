@@ -5,6 +5,7 @@
 
 #include "storage/ledger/summary_codec.h"
 #include "storage/verifier/record_merger.h"
+#include "storage/verifier/tree_auditor.h"
 
 namespace heddle {
 

@@ -62,6 +62,7 @@ class RangeSummarizer {
 
   void add_primary_record(const EncodedRecord& record) {
     tally_builder_.count_record(record);
+    summary_.below_step_limit_count += record.has_flag(kStepLimitFlag) ? 0 : 1;
     const ChildCounts children = count_encoded_children(record.spans, record.prefix);
     summary_.get_length_summary(record.prefix.size()) +=
         {.schedule_count = 1, .children = children};

@@ -43,6 +43,8 @@ struct RangeSummary {
   // For sample chunks only, which are never streamed.
   std::string blocked_sample_cause;
   std::vector<std::pair<Prefix, Divergence>> diverged_samples;
+  // The primary records that have not reached the step limit. Earlier releases stored 0.
+  uint64_t below_step_limit_count = 0;
 
   // False for a summary of format version 1.
   bool has_lengths() const {

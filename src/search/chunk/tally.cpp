@@ -103,6 +103,12 @@ void Tally::merge_overlapping_tally(const Tally& other) {
                [](uint64_t& total, uint64_t count) { total = std::max(total, count); });
 }
 
+// Two executions of one schedule may differ in whether they were reused.
+void Tally::subtract_counts(const Tally& other) {
+  merge_counts(*this, other,
+               [](uint64_t& total, uint64_t count) { total -= std::min(total, count); });
+}
+
 void TallyBuilder::decode_details(std::string_view details) {
   findings_ = decode_fields<RecordFindings>(details);
   details_ = details;

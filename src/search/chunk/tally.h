@@ -34,6 +34,8 @@ struct Tally {
   // `other` may count the same schedules. Takes the higher counts, which are exact if one of the
   // sets includes the other.
   void merge_overlapping_tally(const Tally& other);
+  // `other` must count schedules that this tally counts twice.
+  void subtract_counts(const Tally& other);
   // Takes the better bug examples of `other` and counts nothing.
   void merge_examples(const Tally& other);
 };

@@ -29,7 +29,7 @@ HEDDLE_MAP_STRUCT(ChildCounts, free_switch_count, preemption_count);
 HEDDLE_MAP_STRUCT(LengthSummary, schedule_count, digest, children);
 HEDDLE_MAP_STRUCT(RangeSummary, tally, children, blocked_children, primary_digest, ancestor_digest,
                   lengths, begin_path, end_path, has_divergence, blocked_prefixes,
-                  blocked_sample_cause, diverged_samples);
+                  blocked_sample_cause, diverged_samples, below_step_limit_count);
 HEDDLE_MAP_STRUCT(ChunkSummary, header, size_bytes, records);
 
 namespace {

@@ -7,5 +7,5 @@ heddle_add_component(audit
 heddle_add_component(verifier
   SOURCES chunk_stream.cpp count_correction.cpp coverage_index.cpp overlap.cpp piece_index.cpp
           program_coverage.cpp result_builder.cpp program_result.cpp run_timing.cpp
-          run_verifier.cpp segmented_audit.cpp
+          run_verifier.cpp segmented_audit.cpp summary_audit.cpp
   LIBRARIES heddle_audit heddle_ledger)

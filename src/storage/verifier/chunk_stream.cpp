@@ -10,26 +10,23 @@ constexpr uint64_t kBatchBytes = uint64_t{2} << 20;
 
 class ChunkStream : public std::enable_shared_from_this<ChunkStream> {
  public:
-  ChunkStream(LedgerClient& ledger, const TaskScope& scope, AuditRequest request,
-              Callback<AuditResult> on_result)
+  ChunkStream(LedgerClient& ledger, const TaskScope& scope, StreamRequest request,
+              Callback<> on_done)
       : ledger_(ledger),
         scope_(scope),
         request_(std::move(request)),
-        on_result_(std::move(on_result)),
-        listing_(request_.listing),
-        auditor_(request_.limits, listing_ ? &*listing_ : nullptr, request_.segment.range),
-        sources_(request_.segment.sources) {
-    if (request_.is_finished) auditor_.mark_finished();
-  }
+        on_done_(std::move(on_done)) {}
 
   void advance_stream(const Result<>& previous_result) {
-    if (!previous_result.is_ok()) return on_result_(previous_result.get_error());
-    if (fetch_error_) return on_result_(*fetch_error_);
+    if (!previous_result.is_ok()) return on_done_(previous_result);
+    if (fetch_error_) return on_done_(*fetch_error_);
+    if (request_.is_closed && request_.is_closed()) return on_done_(std::monostate());
     const size_t merge_index = fetch_index_ - fetched_chunks_.size();
-    if (merge_index == sources_.size() || (listing_ && listing_->is_closed())) {
-      return finish_stream();
-    }
     const auto self = shared_from_this();
+    if (merge_index == sources_.size()) {
+      return scope_.run_blocking_task([self] { self->merger_.finish_merge(); },
+                                      std::exchange(on_done_, nullptr));
+    }
     const Callback<> on_part =
         join_callbacks(2, [self](const Result<>& result) { self->advance_stream(result); });
     scope_.run_blocking_task<std::monostate>(
@@ -65,37 +62,57 @@ class ChunkStream : public std::enable_shared_from_this<ChunkStream> {
                        /*spreads_load=*/true);
   }
 
-  void finish_stream() {
-    scope_.run_blocking_task<AuditResult>(
-        [self = shared_from_this()] {
-          if (self->listing_ && self->listing_->is_closed()) return AuditResult();
-          self->merger_.finish_merge();
-          AuditResult result = self->auditor_.finish_audit();
-          if (self->listing_) self->listing_->finish_listing();
-          return result;
-        },
-        std::exchange(on_result_, nullptr));
-  }
-
   LedgerClient& ledger_;
   const TaskScope& scope_;
-  AuditRequest request_;
-  Callback<AuditResult> on_result_;
-  std::optional<ListingWriter> listing_;
-  TreeAuditor auditor_;
-  RecordMerger merger_{auditor_};
-  const std::vector<RecordSource>& sources_;
+  const StreamRequest request_;
+  Callback<> on_done_;
+  RecordMerger merger_{*request_.sink};
+  const std::vector<RecordSource>& sources_ = request_.sources;
   size_t fetch_index_ = 0;
   std::vector<std::string> fetched_chunks_;  // Of the sources just before fetch_index_.
   std::optional<Error> fetch_error_;
 };
 
+struct SegmentAudit {
+  explicit SegmentAudit(const AuditRequest& request)
+      : listing(request.listing),
+        auditor(request.limits, listing ? &*listing : nullptr, request.segment.range) {
+    if (request.is_finished) auditor.mark_finished();
+  }
+
+  bool is_closed() const { return listing && listing->is_closed(); }
+
+  AuditResult finish_audit() {
+    if (is_closed()) return {};
+    AuditResult result = auditor.finish_audit();
+    if (listing) listing->finish_listing();
+    return result;
+  }
+
+  std::optional<ListingWriter> listing;
+  TreeAuditor auditor;
+};
+
 }  // namespace
 
-void audit_segment(LedgerClient& ledger, const TaskScope& scope, AuditRequest request,
-                   Callback<AuditResult> on_result) {
-  std::make_shared<ChunkStream>(ledger, scope, std::move(request), std::move(on_result))
+void stream_records(LedgerClient& ledger, const TaskScope& scope, StreamRequest request,
+                    Callback<> on_done) {
+  std::make_shared<ChunkStream>(ledger, scope, std::move(request), std::move(on_done))
       ->advance_stream(std::monostate());
+}
+
+void audit_segment(LedgerClient& ledger, const TaskScope& scope, AuditRequest request,
+                   const Callback<AuditResult>& on_result) {
+  const auto audit = std::make_shared<SegmentAudit>(request);
+  stream_records(ledger, scope,
+                 {request.run_id,
+                  std::move(request.segment.sources),
+                  {audit, &audit->auditor},
+                  std::bind_front(&SegmentAudit::is_closed, audit)},
+                 chain_callback(on_result, [&scope, audit, on_result](std::monostate) {
+                   scope.run_blocking_task<AuditResult>(
+                       std::bind_front(&SegmentAudit::finish_audit, audit), on_result);
+                 }));
 }
 
 void list_chunk_set(LedgerClient& ledger, const TaskScope& scope, AuditRequest request,

@@ -17,10 +17,21 @@ struct AuditRequest {
   std::optional<ListingRequest> listing;
 };
 
-// Streams a segment from the ledger through a TreeAuditor off the loop, fetching one batch of
-// chunks while the previous one is merged. It stops when `scope` is destroyed.
+struct StreamRequest {
+  std::string run_id;
+  std::vector<RecordSource> sources;
+  std::shared_ptr<RecordSink> sink;
+  std::function<bool()> is_closed;  // Optional. If it holds, the stream ends early.
+};
+
+// Passes the records of the sources to the sink off the loop, fetching one batch of chunks while
+// the previous one is merged. It stops when `scope` is destroyed.
+void stream_records(LedgerClient& ledger, const TaskScope& scope, StreamRequest request,
+                    Callback<> on_done);
+
+// Streams a segment through a TreeAuditor.
 void audit_segment(LedgerClient& ledger, const TaskScope& scope, AuditRequest request,
-                   Callback<AuditResult> on_result);
+                   const Callback<AuditResult>& on_result);
 
 // Writes request.listing for a whole chunk set, which replaces the request's segment.
 void list_chunk_set(LedgerClient& ledger, const TaskScope& scope, AuditRequest request,

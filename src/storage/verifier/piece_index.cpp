@@ -35,7 +35,7 @@ std::vector<PieceIndex::Piece> PieceIndex::find_pieces(const KeyRange& range,
       return get_begin_key(offset) <= remainder.begin;
     });
     while (!remainder.empty()) {
-      Piece piece{remainder, chunk_set.get_extent(*std::prev(next)).id};
+      Piece piece{remainder, *std::prev(next)};
       if (next != offsets.end()) piece.range.end = std::min(remainder.end, get_begin_key(*next++));
       remainder.begin = piece.range.end;
       pieces.push_back(std::move(piece));

@@ -13,7 +13,7 @@ class PieceIndex {
  public:
   struct Piece {
     KeyRange range;
-    ObjectId chunk_id;
+    size_t extent_offset = 0;
   };
 
   // Adds `range`, which is a part of the extent at `extent_offset` and overlaps no piece.

@@ -164,7 +164,7 @@ void ProgramCoverage::plan_comparison(PassState& pass, const KeyRange& range,
                                       Overlap& overlap) const {
   if (overlap.scope.kind == ChunkKind::kSample) return;
   for (PieceIndex::Piece& piece : pass.pieces.find_pieces(range, chunk_set_)) {
-    overlap.chunk_ids.push_back(std::move(piece.chunk_id));
+    overlap.chunk_ids.push_back(chunk_set_.get_extent(piece.extent_offset).id);
     overlap.compared_ranges.push_back(std::move(piece.range));
   }
 }
@@ -210,6 +210,7 @@ void ProgramCoverage::count_piece(const ChunkScope& scope, const KeyRange& range
   totals.blocked_children += summary.blocked_children;
   totals.ancestor_digest += summary.ancestor_digest;
   totals.primary_digest += summary.primary_digest;
+  totals.below_step_limit_count += summary.below_step_limit_count;
   for (size_t length = 0; length < summary.lengths.size(); ++length) {
     totals.get_length_summary(length) += summary.lengths[length];
   }
@@ -265,8 +266,9 @@ bool ProgramCoverage::compare_digests(PassId id, const RangeSummary& totals) {
 
 void ProgramCoverage::check_passes() {
   has_uncompared_pass_ = false;
-  for (const auto& [id, pass] : passes_) {
-    has_uncompared_pass_ |= !pass.is_covered() || !compare_digests(id, pass.totals);
+  for (auto& [id, pass] : passes_) {
+    pass.is_compared = pass.is_covered() && compare_digests(id, pass.totals);
+    has_uncompared_pass_ |= !pass.is_compared;
     if (id.max_length == sweep_length_ && pass.is_covered() &&
         pass.totals.children.preemption_count == 0) {
       last_pass_ = std::min(last_pass_, id.preemption_count);

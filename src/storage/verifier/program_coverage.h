@@ -16,6 +16,25 @@ namespace heddle {
 
 class ProgramCoverage {
  public:
+  struct Boundary {
+    std::vector<uint64_t> path;
+    std::string worker_name;
+  };
+
+  struct PassState {
+    PassCoverage coverage;
+    RangeSet repeated;
+    PieceIndex pieces;
+    // The ancestors' hashes at each piece boundary whose other side is not yet covered.
+    std::map<Prefix, Boundary> open_boundaries;
+    RangeSummary totals;
+    bool is_compared = false;  // It is covered, and so are the passes of its ancestors.
+
+    bool is_covered() const { return coverage.covered.contains(KeyRange{}); }
+  };
+
+  using PassMap = std::map<PassId, PassState>;
+
   explicit ProgramCoverage(const TreeLimits& limits);
   ProgramCoverage(const ProgramCoverage&) = delete;
   ProgramCoverage& operator=(const ProgramCoverage&) = delete;
@@ -31,6 +50,7 @@ class ProgramCoverage {
   const TreeLimits& get_limits() const { return limits_; }
   void mark_finished() { chunk_set_.mark_finished(); }
   const ChunkSet& get_chunk_set() const { return chunk_set_; }
+  const PassMap& get_passes() const { return passes_; }
   const ResultStatistics& get_statistics() const { return statistics_; }
   CountCorrection& get_correction() { return correction_; }
   const PassCoverage& get_coverage(PassId pass) const;
@@ -59,24 +79,6 @@ class ProgramCoverage {
   ProgramResult make_result(ProgramResult counts, Tally tally) const;
 
  private:
-  struct Boundary {
-    std::vector<uint64_t> path;
-    std::string worker_name;
-  };
-
-  struct PassState {
-    PassCoverage coverage;
-    RangeSet repeated;
-    PieceIndex pieces;
-    // The ancestors' hashes at each piece boundary whose other side is not yet covered.
-    std::map<Prefix, Boundary> open_boundaries;
-    RangeSummary totals;
-
-    bool is_covered() const { return coverage.covered.contains(KeyRange{}); }
-  };
-
-  using PassMap = std::map<PassId, PassState>;
-
   PassState& get_pass(const ChunkScope& scope);
   // Returns the longest fully covered pass that includes `pass`, or null.
   const PassMap::value_type* find_covering_pass(PassId pass) const;

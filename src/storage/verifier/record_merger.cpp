@@ -49,7 +49,7 @@ void RecordMerger::merge_until(const Prefix& end_key) {
       if (std::is_lteq(order)) copies_.push_back(&record);
     }
     if (copies_.front()->prefix >= end_key) return;
-    auditor_.add_copies(copies_);
+    sink_.add_copies(copies_);
     // copies_ is in the order of sources_.
     for (auto source = sources_.end(); !copies_.empty();) {
       if (&(--source)->reader->get_record() != copies_.back()) continue;

@@ -8,7 +8,7 @@
 
 #include "search/chunk/chunk_reader.h"
 #include "storage/verifier/chunk_set.h"
-#include "storage/verifier/tree_auditor.h"
+#include "storage/verifier/record_sink.h"
 
 namespace heddle {
 
@@ -25,7 +25,7 @@ std::vector<RecordSource> plan_sources(const ChunkSet& chunk_set);
 
 class RecordMerger {
  public:
-  explicit RecordMerger(TreeAuditor& auditor) : auditor_(auditor) {}
+  explicit RecordMerger(RecordSink& sink) : sink_(sink) {}
 
   // Takes the sources in the order of plan_sources.
   void add_source(const KeyRange& range, std::string_view chunk_bytes);
@@ -44,7 +44,7 @@ class RecordMerger {
 
   void merge_until(const Prefix& end_key);
 
-  TreeAuditor& auditor_;
+  RecordSink& sink_;
   std::vector<OpenSource> sources_;
   std::vector<const EncodedRecord*> copies_;
 };

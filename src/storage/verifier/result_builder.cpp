@@ -13,9 +13,25 @@ bool ResultBuilder::needs_audit(const ProgramResult& summarized, bool is_exact) 
          (summarized.is_complete ? coverage_.has_uncompared_records() : is_exact);
 }
 
-SegmentedAudit& ResultBuilder::get_audit() {
-  if (!audit_) audit_ = std::make_unique<SegmentedAudit>(context_, coverage_.get_limits());
-  return *audit_;
+std::function<void(const Callback<AuditResult>&)> ResultBuilder::prepare_audit() {
+  const auto audit_all_chunks = [this, version = coverage_.get_chunk_set().get_version()](
+                                    const Callback<AuditResult>& on_result) {
+    if (!audit_) audit_ = std::make_unique<SegmentedAudit>(context_, coverage_.get_limits());
+    audit_->audit_chunks(coverage_.get_chunk_set().copy_bytes(version), on_result);
+  };
+  std::optional<SummaryAuditPlan> planned = plan_summary_audit(coverage_);
+  // A SegmentedAudit keeps its results for the next one, so it is better for most of the chunks.
+  if (!planned || planned->chunk_bytes > coverage_.get_statistics().stored_bytes / 2) {
+    return audit_all_chunks;
+  }
+  return [this, audit_all_chunks, plan = std::make_shared<SummaryAuditPlan>(std::move(*planned))](
+             const Callback<AuditResult>& on_result) {
+    using OptionalResult = std::optional<AuditResult>;
+    run_summary_audit(context_, plan,
+                      chain_callback<OptionalResult>(on_result, [=](OptionalResult result) {
+                        result ? on_result(std::move(*result)) : audit_all_chunks(on_result);
+                      }));
+  };
 }
 
 std::variant<ProgramResult, ResultBuilder::DeferredResult> ResultBuilder::prepare_exact_result() {
@@ -28,7 +44,7 @@ std::variant<ProgramResult, ResultBuilder::DeferredResult> ResultBuilder::prepar
     audit.derive_counts(coverage_.get_limits());
     return coverage_.make_result(std::move(audit.counts), {});
   }
-  return [this, version = coverage_.get_chunk_set().get_version(),
+  return [this, run_audit = prepare_audit(),
           statistics = coverage_.get_statistics()](const Callback<ProgramResult>& on_result) {
     const auto on_audit = [=, this](AuditResult audit) {
       ProgramResult result = coverage_.make_result(std::move(audit.counts), std::move(audit.tally));
@@ -37,8 +53,7 @@ std::variant<ProgramResult, ResultBuilder::DeferredResult> ResultBuilder::prepar
       result.statistics.reused_count = reused_count;
       on_result(std::move(result));
     };
-    get_audit().audit_chunks(coverage_.get_chunk_set().copy_bytes(version),
-                             chain_callback<AuditResult>(on_result, on_audit));
+    run_audit(chain_callback<AuditResult>(on_result, on_audit));
   };
 }
 
@@ -120,7 +135,7 @@ void ResultBuilder::start_live_audit() {
       audit.is_ok() ? on_end(std::monostate()) : on_end(audit.get_error());
     }
   };
-  get_audit().audit_chunks(coverage_.get_chunk_set().get_bytes(), on_audit);
+  prepare_audit()(on_audit);
 }
 
 void ResultBuilder::wait_for_live_audit(int64_t deadline_ms, const Callback<>& on_done) {

@@ -41,7 +41,8 @@ class ResultBuilder {
   };
 
   bool needs_audit(const ProgramResult& summarized, bool is_exact) const;
-  SegmentedAudit& get_audit();
+  // Returns a function that audits the present chunks. `coverage` may change meanwhile.
+  std::function<void(const Callback<AuditResult>&)> prepare_audit();
   // Continues build_live_result with a current correction.
   void finish_live_result(const ProgramResult& summarized, int64_t deadline_ms,
                           const Callback<ProgramResult>& on_result);

@@ -17,6 +17,32 @@ size_t estimate_finding_bytes(const AuditResult& result) {
 
 }  // namespace
 
+void run_summary_audit(const AuditContext& context,
+                       const std::shared_ptr<const SummaryAuditPlan>& plan,
+                       const Callback<std::optional<AuditResult>>& on_result) {
+  const auto segments = std::make_shared<std::vector<AuditSegment>>();
+  const auto correction = std::make_shared<SummaryCorrection>();
+  const auto read_segment = [=, &context](size_t index, const Callback<>& on_done) {
+    AuditSegment& segment = (*segments)[index];
+    const auto auditor = std::make_shared<SummaryAuditor>(plan, segment.range);
+    stream_records(context.ledger, context.scope,
+                   {context.run_id, std::move(segment.sources), auditor},
+                   chain_callback(on_done, [=](std::monostate) {
+                     correction->merge_correction(auditor->get_correction());
+                     on_done(std::monostate());
+                   }));
+  };
+  const Callback<> on_read = chain_callback(
+      on_result, [=](std::monostate) { on_result(finish_summary_audit(*plan, *correction)); });
+  context.scope.run_blocking_task(
+      [plan, segments, segment_bytes = context.segment_bytes] {
+        *segments = plan_segments(plan->chunks, {}, segment_bytes);
+      },
+      chain_callback(on_result, [=, &context](std::monostate) {
+        run_operations(context.segment_queue, segments->size(), read_segment, on_read);
+      }));
+}
+
 struct SegmentedAudit::Plan {
   bool is_finished = false;
   std::vector<AuditSegment> segments;

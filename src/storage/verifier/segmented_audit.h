@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "storage/verifier/chunk_stream.h"
+#include "storage/verifier/summary_audit.h"
 
 namespace heddle {
 
@@ -15,6 +16,11 @@ struct AuditContext {
   OperationQueue& segment_queue;
   uint64_t segment_bytes;
 };
+
+// Reads the chunks of `plan` in parallel segments. Yields the value of finish_summary_audit.
+void run_summary_audit(const AuditContext& context,
+                       const std::shared_ptr<const SummaryAuditPlan>& plan,
+                       const Callback<std::optional<AuditResult>>& on_result);
 
 // Audits the growing chunk set of one program. Its segments run in parallel, and a segment whose
 // chunks are those of the previous audit is not read again.

@@ -9,6 +9,7 @@
 
 #include "search/schedule/key_range.h"
 #include "storage/verifier/audit_result.h"
+#include "storage/verifier/record_sink.h"
 
 namespace heddle {
 
@@ -16,7 +17,7 @@ enum class UnexploredState : uint8_t { kPending, kDiverged, kBlocked };
 
 class ListingWriter;
 
-class TreeAuditor {
+class TreeAuditor final : public RecordSink {
  public:
   // `listing` may be null. The result describes the keys in `range`. Of the lower keys, the auditor
   // must receive exactly the stored proper ancestors of range.begin.
@@ -26,8 +27,7 @@ class TreeAuditor {
 
   // As RunVerifier::mark_finished. Call it before add_copies.
   void mark_finished() { result_.is_finished = true; }
-  // Takes all stored records of the next prefix.
-  void add_copies(std::span<const EncodedRecord* const> copies);
+  void add_copies(std::span<const EncodedRecord* const> copies) override;
   // The result lacks AuditResult::derive_counts.
   AuditResult finish_audit();
 
