@@ -22,7 +22,8 @@ constexpr int64_t kChannelReplacementIntervalMs = 1'000;
 
 grpc::ChannelArguments make_channel_arguments(const std::string& node_name,
                                               const std::string& address,
-                                              bool keeps_idle_connection_alive) {
+                                              bool keeps_idle_connection_alive,
+                                              int max_reconnect_backoff_ms) {
   grpc::ChannelArguments arguments;
   // The certificate must name the node, whatever address or proxy leads to it.
   arguments.SetSslTargetNameOverride(node_name);
@@ -34,7 +35,7 @@ grpc::ChannelArguments make_channel_arguments(const std::string& node_name,
   arguments.SetInt(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, keeps_idle_connection_alive);
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 1'000);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, max_reconnect_backoff_ms);
   // Despite its name, this is the timeout of one connection attempt, handshake included.
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, is_local ? 3'600'000 : 8'000);
   arguments.SetInt(GRPC_ARG_DNS_MIN_TIME_BETWEEN_RESOLUTIONS_MS, 1'000);
@@ -122,7 +123,8 @@ struct GrpcClient::State : std::enable_shared_from_this<State> {
     const std::string& address = addresses.at(node_name);
     return grpc::CreateCustomChannel(
         address, credentials,
-        make_channel_arguments(node_name, address, keeps_idle_connections_alive));
+        make_channel_arguments(node_name, address, keeps_idle_connections_alive,
+                               max_reconnect_backoff_ms));
   }
 
   const std::shared_ptr<grpc::Channel>& get_channel(const std::string& node_name) {
@@ -188,6 +190,7 @@ struct GrpcClient::State : std::enable_shared_from_this<State> {
   std::set<std::string> added_node_names;  // Their addresses are from add_node_address.
   Headers headers;
   bool keeps_idle_connections_alive = false;  // etcd closes a connection that pings while idle.
+  int max_reconnect_backoff_ms = 1'000;
   std::shared_ptr<grpc::ChannelCredentials> credentials;
   grpc::CompletionQueue queue;
   std::map<std::string, NodeChannel> channels;
@@ -224,6 +227,8 @@ void GrpcClient::connect_to_nodes() {
     state_->get_channel(node_name)->GetState(/*try_to_connect=*/true);
   }
 }
+
+void GrpcClient::reconnect_early() { state_->max_reconnect_backoff_ms = 200; }
 
 void GrpcClient::add_node_address(const std::string& node_name, const std::string& address) {
   const auto [entry, is_new] = state_->addresses.emplace(node_name, address);

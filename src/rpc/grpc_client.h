@@ -31,6 +31,10 @@ class GrpcClient {
   // idle. Call it before the first request.
   void connect_to_nodes();
 
+  // Reconnects within about 0.2 s, so that a restarted server accepts this client before most of
+  // its workers. Call it before the first request.
+  void reconnect_early();
+
   // As Transport::add_node_address.
   void add_node_address(const std::string& node_name, const std::string& address);
 

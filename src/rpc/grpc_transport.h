@@ -29,6 +29,7 @@ class GrpcTransport final : public Transport {
   Caller get_caller() const override { return handlers_.get_caller(); }
 
   void connect_to_nodes() { client_.connect_to_nodes(); }
+  void reconnect_early() { client_.reconnect_early(); }
 
   const HandlerTable& get_handlers() const { return handlers_; }
 

@@ -42,6 +42,7 @@ class NodeProcess {
                    identity_) {
     if (!node.metrics_listen_address.empty()) start_metrics_server(config, node);
     if (!node.listen_address.empty()) {
+      transport_.reconnect_early();
       server_.emplace(loop_, transport_.get_handlers(), node.listen_address, identity_);
     }
   }

@@ -34,7 +34,7 @@ void CatalogFeed::retry_refresh(uint64_t refresh_number, uint32_t retry_count,
         .on_done(replicas_.make_quorum_error("read the runs from", errors_));
   }
   request_pages();
-  scope_.post_task(std::min(replicas_.choose_retry_delay_ms(retry_count), remaining_ms),
+  scope_.post_task(std::min(replicas_.choose_listing_delay_ms(retry_count), remaining_ms),
                    [=, this] { retry_refresh(refresh_number, retry_count + 1, deadline_ms); });
 }
 

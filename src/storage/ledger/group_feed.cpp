@@ -191,7 +191,7 @@ void GroupFeed::evaluate_round() {
   if (replicas_.get_time_ms() >= deadline_ms_) {
     return std::exchange(on_listed_, nullptr)(replicas_.make_quorum_error("read from", errors_));
   }
-  scope_.post_task(replicas_.choose_retry_delay_ms(retry_count_++),
+  scope_.post_task(replicas_.choose_listing_delay_ms(retry_count_++),
                    [this, round_number = round_number_] {
                      if (on_listed_ && round_number == round_number_) start_round();
                    });

@@ -7,7 +7,8 @@
 namespace heddle {
 namespace {
 
-// A validation holds one decompressed chunk in memory.
+// A validation holds one decompressed chunk in memory. More of them than cores would only take CPU
+// time from the threads that answer queries.
 constexpr size_t kMaxConcurrentValidations = 8;
 constexpr size_t kMaxConcurrentReads = 16;
 constexpr size_t kMaxWaitingReads = 4096;
@@ -27,7 +28,7 @@ LocalReplica::LocalReplica(EventLoop& loop, const StorageNodeOptions& options, s
       on_disk_failure_(std::move(on_disk_failure)),
       epoch_(options.storage_node_names.size()),
       runs_(std::move(runs)),
-      validations_(loop, kMaxConcurrentValidations),
+      validations_(loop, std::clamp<size_t>(loop.get_core_count(), 2, kMaxConcurrentValidations)),
       reads_(loop, kMaxConcurrentReads),
       compactions_(loop, 1),
       scope_(loop) {

@@ -12,6 +12,7 @@ constexpr uint64_t kRequestOverheadBytes = 8192;
 // A write that some nodes have taken is stored twice if it moves to another group, so a short
 // overload is waited out.
 constexpr int64_t kMinFailoverAgeMs = 500;
+constexpr int64_t kRefusalTimeoutMs = 1'000;
 
 class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
  public:
@@ -58,6 +59,15 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
       errors_[node] = "too many unanswered writes";
       return schedule_retry();
     }
+    if (auto& refusal = replicas_.upload_refusals[node]; refusal && request_->is_upload) {
+      auto& [retry_time_ms, error] = *refusal;
+      if (replicas_.get_time_ms() < retry_time_ms) {
+        errors_[node] = error;
+        failed_nodes_ |= 1U << node;
+        return schedule_retry();
+      }
+      retry_time_ms = replicas_.get_time_ms() + kRefusalTimeoutMs;
+    }
     const uint64_t byte_count = message.size() + kRequestOverheadBytes;
     replicas_.unanswered_write_bytes[node] += byte_count;
     pending_nodes_ |= 1U << node;
@@ -75,6 +85,7 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
   }
 
   void handle_response(size_t node, Result<v1::PutObjectResponse> result) {
+    if (request_->is_upload) record_refusal(node, result);
     if (!result.is_ok()) {
       errors_[node] = result.get_error().what();
       failed_nodes_ |= 1U << node;
@@ -95,6 +106,17 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
       errors_[node] = "acknowledged in another epoch";
       schedule_retry();
     }
+  }
+
+  // An overloaded node still takes the chunks of other runs.
+  void record_refusal(size_t node, const Result<v1::PutObjectResponse>& result) {
+    auto& refusal = replicas_.upload_refusals[node];
+    const std::string error = result.is_ok() ? "" : result.get_error().what();
+    if (result.is_ok() || result.get_error().get_code() != ErrorCode::kUnavailable ||
+        error.find(kOverloadMessage) != std::string::npos) {
+      return refusal.reset();
+    }
+    refusal.emplace(refusal ? refusal->first : 0, error);
   }
 
   void record_overload() {

@@ -189,7 +189,9 @@ QuorumRequest make_chunk_write(v1::PutObjectRequest request,
     *(request.has_object() ? request.add_further_chunks() : request.mutable_object()) =
         std::move(chunk);
   }
-  return {storage_methods::kPutChunk.path, request.SerializeAsString()};
+  return {.path = storage_methods::kPutChunk.path,
+          .message = request.SerializeAsString(),
+          .is_upload = !request.is_write_back()};
 }
 
 QuorumRequest make_block_write(v1::PutObjectRequest request, v1::StorageObject block) {

@@ -22,6 +22,10 @@ class ReplicaSet {
 
   // Exponential backoff with jitter, so that 1,000 clients do not retry together.
   int64_t choose_retry_delay_ms(uint32_t retry_count) const;
+  // Listings have few clients, and a command waits for them, so their backoff ends sooner.
+  int64_t choose_listing_delay_ms(uint32_t retry_count) const {
+    return choose_retry_delay_ms(std::min(retry_count, 3U));
+  }
 
   // `node_errors` has the last error of each node, or "".
   Error make_quorum_error(std::string_view action,
@@ -38,6 +42,8 @@ class ReplicaSet {
   const int64_t timeout_ms;
   std::vector<uint64_t> unanswered_write_bytes;  // By node.
   std::vector<size_t> unanswered_read_counts;    // By node.
+  // By node: while it refuses uploads, when the next one may be sent to it, and its last error.
+  std::vector<std::optional<std::pair<int64_t, std::string>>> upload_refusals;
   size_t preferred_node_index;                   // The node that answered the last read first.
   std::optional<int64_t> peak_read_time_ms;      // A decaying maximum over the recent reads.
   std::optional<int64_t> overload_time_ms;       // See LedgerClient::get_overload_time_ms.
@@ -53,6 +59,8 @@ struct QuorumRequest {
   std::string message_with_content;  // For the nodes that respond with needs_content.
   // From this age on, the write fails once a majority's latest attempts have failed.
   int64_t error_timeout_ms = INT64_MAX;
+  // It has new chunks. A node that is down or recovering gets only about one such write a second.
+  bool is_upload = false;
 };
 
 // Sends `request` to all nodes, and succeeds once a majority has acknowledged it in one epoch.
