@@ -11,7 +11,8 @@ class GrpcTransport final : public Transport {
   GrpcTransport(EventLoop& loop, NodeAddresses addresses,
                 const std::optional<TlsIdentity>& identity)
       : client_(loop, std::move(addresses), identity,
-                {{kProtocolVersionHeader, kRpcProtocolVersion}}) {}
+                {{kProtocolVersionHeader, kRpcProtocolVersion}}),
+        certificate_(identity ? identity->certificate : "") {}
 
   void send_request(const std::string& node_name, const std::string& path, std::string request,
                     int64_t timeout_ms, Callback<std::string> on_response) override {
@@ -27,6 +28,9 @@ class GrpcTransport final : public Transport {
   }
 
   Caller get_caller() const override { return handlers_.get_caller(); }
+  Caller get_identity() const override {
+    return certificate_.empty() ? Caller() : read_caller(certificate_);
+  }
 
   void connect_to_nodes() { client_.connect_to_nodes(); }
   void reconnect_early() { client_.reconnect_early(); }
@@ -35,6 +39,7 @@ class GrpcTransport final : public Transport {
 
  private:
   GrpcClient client_;
+  std::string certificate_;
   HandlerTable handlers_;
 };
 

@@ -48,6 +48,8 @@ class Transport {
   virtual void add_node_address(const std::string& /*node_name*/, const std::string& /*address*/) {}
   // Call it only from a handler, before that returns, and only for a method of the client role.
   virtual Caller get_caller() const { return {}; }
+  // What get_caller returns on a node for the requests of this client.
+  virtual Caller get_identity() const { return {}; }
 };
 
 template <typename Message>

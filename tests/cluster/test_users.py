@@ -57,6 +57,21 @@ def test_only_administrators_drain(cluster):
     add_user(cluster, "dave", "--admin").run_command("drain", "worker-0", exit_codes=(0,))
 
 
+def test_latest_baseline_is_not_the_run_of_another_team(cluster, counter_program):
+    cluster.start_nodes("--workers", 2)
+    heidi, ivan = add_user(cluster, "heidi"), add_user(cluster, "ivan")
+
+    def run_program(client, baseline):
+        arguments = ("--baseline", baseline, "--", counter_program, 2, 1)
+        return client.read_report("run", *arguments)
+
+    first = run_program(heidi, "latest")
+    assert first.run_id.endswith("-heidi")
+    assert run_program(ivan, "latest").get_program()["reused_from"] is None
+    assert run_program(ivan, first.run_id).get_program()["reused_from"] == first.run_id
+    assert run_program(heidi, "latest").get_program()["reused_from"] == first.run_id
+
+
 def test_running_nodes_refuse_a_removed_user_and_no_other(cluster, tmp_path):
     add_user(cluster, "erin")
     erin, frank = copy_bundle(cluster, "erin", tmp_path / "erin"), add_user(cluster, "frank")

@@ -141,6 +141,8 @@ void SimulatedNode::jump_clock(int64_t offset_ms) {
 
 Caller SimulatedNode::get_caller() const { return process_->caller; }
 
+Caller SimulatedNode::get_identity() const { return process_->identity; }
+
 void SimulatedNode::set_identity(Caller identity) { process_->identity = std::move(identity); }
 
 int64_t SimulatedNode::get_monotonic_time_ms() const {

@@ -118,6 +118,7 @@ class SimulatedNode final : public EventLoop, public Transport {
   void register_handler(const std::string& path, uint32_t allowed_roles, Handler handler) override;
 
   Caller get_caller() const override;
+  Caller get_identity() const override;
   // The identity with which this node sends its requests.
   void set_identity(Caller identity);
 

@@ -66,6 +66,9 @@ class Client {
   // Uploads the programs and yields the run ID once the run is durable. Retries create one run.
   void submit_run(Submission submission, Callback<std::string> on_run_id);
 
+  // Whether a user of another team has submitted the run, and is no administrator.
+  bool is_run_of_another_team(const std::string& run_id) const;
+
   // The run without its results.
   void get_run(const std::string& run_id, Callback<RunInfo> on_run);
   // The same without a long list of programs, so its cost does not depend on their number.

@@ -7,6 +7,7 @@
 #include "cluster/client/client.h"
 #include "cluster/client/cluster_connection.h"
 #include "cluster/run/run_id.h"
+#include "storage/ledger/write_access.h"
 
 namespace heddle {
 namespace {
@@ -119,9 +120,15 @@ const ProgramSpec& find_executable_program(const RunInfo& run, const std::string
   return run.programs[find_program_index(run, name)];
 }
 
+bool Client::is_run_of_another_team(const std::string& run_id) const {
+  const std::string_view team_name = get_team_suffix(run_id);
+  return !team_name.empty() && team_name != connection_->transport.get_identity().team_name;
+}
+
 void Client::submit_run(Submission submission, Callback<std::string> on_run_id) {
   EventLoop& loop = connection_->scope.get_loop();
-  RunInfo run{make_run_id(loop.get_unix_time_ms(), loop.generate_random_number()),
+  RunInfo run{add_team_suffix(make_run_id(loop.get_unix_time_ms(), loop.generate_random_number()),
+                              connection_->transport.get_identity()),
               std::move(submission.options)};
   const auto upload = std::make_shared<ArtifactUpload>(ArtifactUpload{*connection_, run.run_id});
   const Result<> validated = capture_result([&] {

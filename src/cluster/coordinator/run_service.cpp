@@ -10,6 +10,7 @@
 #include "cluster/coordinator/permissions.h"
 #include "cluster/coordinator/progress.h"
 #include "search/schedule/binary_codec.h"
+#include "storage/ledger/write_access.h"
 
 namespace heddle {
 namespace {
@@ -150,6 +151,8 @@ void RunService::submit_run(const v1::SubmitRunRequest& request,
   log_info(
       "run submitted",
       {{"run", run.run_id}, {"owner", run.owner_name}, {"program_count", count_programs(run)}});
+  const Result<> access = capture_result([&] { check_team_suffix(caller, run.run_id); });
+  if (!access.is_ok()) return respond(make_unstored_outcome(request.change_id(), access));
   const auto check_submission = [this, run] {
     check_semantics_version(run);
     validate_run(run);

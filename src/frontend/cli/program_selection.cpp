@@ -44,7 +44,8 @@ std::string find_latest_run_id(Connection& connection, const Submission& submiss
   for (RunInfo& run : connection.call_client<std::vector<RunInfo>>(&Client::list_runs)) {
     if (!run.is_sealed() || excluded_run_ids.contains(run.run_id) ||
         run.options.sample.has_value() != submission.options.sample.has_value() ||
-        std::min(names.size(), count_programs(run)) <= max_shared_count) {
+        std::min(names.size(), count_programs(run)) <= max_shared_count ||
+        connection.get_client().is_run_of_another_team(run.run_id)) {
       continue;
     }
     if (run.program_list) {

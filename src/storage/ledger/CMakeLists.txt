@@ -6,6 +6,7 @@ heddle_add_component(ledger
           object.cpp object_fetch.cpp object_store.cpp origin_check.cpp peer_merger.cpp
           quorum_write.cpp recovery_state.cpp run_copy.cpp space_reclamation.cpp storage_node.cpp
           storage_status.cpp store_salvage.cpp store_verification.cpp summary_codec.cpp
+          write_access.cpp
   LIBRARIES heddle_base heddle_chunk heddle_proto)
 target_link_libraries(heddle_ledger PRIVATE ${absl_flat_hash_set_LINK_LIBRARIES})
 

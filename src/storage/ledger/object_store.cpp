@@ -111,7 +111,7 @@ void validate_write(StoreWrite& write) try {
   const auto kind = static_cast<ObjectKind>(write.object->kind());
   require_valid(kind <= ObjectKind::kBlockIndex, "the object kind is unknown");
   require_valid(is_content_hash(write.object->id()), "the object ID is not a SHA-256 hash");
-  if (kind != ObjectKind::kChunk && !write.object->has_content()) return;
+  if (!write.object->has_content() && (kind != ObjectKind::kChunk || write.is_write_back)) return;
   require_valid(is_object_intact(kind, write.object->id(), write.object->content()),
                 "the content exceeds its size limit or does not match the object ID");
   // A peer has checked the records of the same bytes, which takes ten times as long as the hash.
@@ -245,7 +245,8 @@ WriteStatus ObjectStore::add_object(const StoreWrite& write, Transaction& transa
       is_chunk ? make_run_key(write.run_id, kChunkTag, sequence + object.id()) : "b" + object.id();
   uint64_t size_bytes = object.content().size() + write.summary.size();
   if (is_chunk || get_reference_count(object.id(), transaction) == 0) {
-    if (!object.has_content()) return WriteStatus::kNeedsContent;
+    if (!object.has_content())
+      return is_chunk ? WriteStatus::kNeedsRepair : WriteStatus::kNeedsContent;
     // During a flush, the object is in the write-ahead log and in a table file.
     const uint64_t required_bytes = 2 * size_bytes;
     const auto [available_bytes, reserve_bytes] = transaction.free_space;

@@ -43,7 +43,13 @@ uint64_t get_object_digest(const ObjectId& id);
 // Checks the IDs and the content, and computes the summary. Throws kInvalidInput.
 void validate_write(StoreWrite& write);
 
-enum class WriteStatus : uint8_t { kStored, kNeedsContent, kRunDeleted, kDiskFull };
+enum class WriteStatus : uint8_t {
+  kStored,
+  kNeedsContent,  // The write has only the ID of a block that the store lacks.
+  kNeedsRepair,   // The same for a chunk.
+  kRunDeleted,
+  kDiskFull
+};
 
 struct DiskUsage {
   uint64_t used_bytes = 0;

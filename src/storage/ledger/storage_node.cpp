@@ -12,6 +12,7 @@
 #include "storage/ledger/origin_check.h"
 #include "storage/ledger/peer_merger.h"
 #include "storage/ledger/storage_methods.h"
+#include "storage/ledger/write_access.h"
 
 namespace heddle {
 namespace {
@@ -112,6 +113,11 @@ class StorageNode::Service {
     serve_method(
         transport_, method,
         scope_.bind_callback([this, dispatch](Request request, Callback<Response> respond) {
+          if constexpr (requires { restrict_request(Caller(), request); }) {
+            const Result<> access =
+                capture_result([&] { restrict_request(transport_.get_caller(), request); });
+            if (!access.is_ok()) return respond(access.get_error());
+          }
           if (!is_starting_ || deferred_requests_.size() == kMaxDeferredRequests) {
             return dispatch(request, respond);
           }
@@ -296,6 +302,10 @@ class StorageNode::Service {
       }
       if (status.get_value() == WriteStatus::kDiskFull) {
         return respond(make_disk_full_error());
+      }
+      if (status.get_value() == WriteStatus::kNeedsRepair) {
+        return respond(Error(ErrorCode::kUnavailable,
+                             "it lacks a chunk, and has not yet copied that from a peer"));
       }
       v1::PutObjectResponse response = make_acknowledgement();
       response.set_needs_content(status.get_value() == WriteStatus::kNeedsContent);

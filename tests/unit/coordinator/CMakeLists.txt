@@ -16,4 +16,5 @@ heddle_add_unit_test(artifact_cache
 heddle_add_unit_test(pool SOURCES pool_test.cpp LIBRARIES heddle_simulated_cluster)
 heddle_add_unit_test(overload SOURCES overload_test.cpp LIBRARIES heddle_simulated_cluster)
 heddle_add_unit_test(faulty_worker SOURCES faulty_worker_test.cpp LIBRARIES heddle_simulated_cluster)
-heddle_add_unit_test(team SOURCES team_test.cpp LIBRARIES heddle_simulated_cluster)
+heddle_add_unit_test(team
+  SOURCES team_test.cpp LIBRARIES heddle_chunk_fixtures heddle_simulated_cluster)

@@ -1,5 +1,10 @@
 // Who may change a run, and how teams share the workers.
+#include "base/hash.h"
+#include "cluster/run/control_protocol.h"
 #include "report_checks.h"
+#include "storage/ledger/storage_methods.h"
+#include "storage/verifier/chunk_set.h"
+#include "support/chunk_fixtures.h"
 
 namespace heddle {
 namespace {
@@ -82,6 +87,98 @@ TEST(TeamTest, OnlyAnAdministratorChangesARunWithoutAnOwner) {
   cluster.start_node("client");
   delete_run(cluster, run_id);
   EXPECT_TRUE(list_run_ids(cluster).empty());
+}
+
+// A ledger client with the certificate of a user of team b.
+struct UserLedger {
+  explicit UserLedger(SimulatedCluster& cluster)
+      : node(cluster.simulation, "user"), ledger(node, node, {cluster.storage_names}) {
+    node.set_identity({"b-user", "b", false});
+  }
+
+  SimulatedNode node;
+  LedgerClient ledger;
+};
+
+TEST(TeamTest, StorageNodesRefuseAUsersWritesToTheRunOfAnotherTeam) {
+  SimulatedCluster cluster;
+  const RunReport source = cluster.wait_for_run(cluster.submit_run({kSmallProgram}));
+  const std::string administrator_run_id = source.run.run_id;
+  // The name of one team may end with that of another.
+  const std::string other_run_id = submit_as(cluster, "a-b");
+  const std::string own_run_id = submit_as(cluster, "b");
+  UserLedger user(cluster);
+  Simulation& simulation = cluster.simulation;
+  const ChunkExtent extent =
+      ChunkSet(simulation
+                   .await_result<std::string>(std::bind_front(
+                       fetch_chunk_set, std::ref(user.ledger), source.result.chunk_set_ids[0]))
+                   .get_value())
+          .get_extents()
+          .front();
+  for (const std::string& run_id : {administrator_run_id, other_run_id, own_run_id}) {
+    SCOPED_TRACE(run_id);
+    const auto expected =
+        run_id == own_run_id ? std::nullopt : std::optional(ErrorCode::kPermissionDenied);
+    const auto put_chunk =
+        std::bind_front(&LedgerClient::put_chunk, &user.ledger, build_chunk({Record()}, {run_id}));
+    EXPECT_EQ(get_error_code([&] { simulation.await_result(put_chunk).get_value(); }),
+              ErrorCode::kPermissionDenied);
+    const auto put_file = std::bind_front(&LedgerClient::put_artifact, &user.ledger, run_id, "x");
+    EXPECT_EQ(get_error_code([&] { simulation.await_result<std::string>(put_file).get_value(); }),
+              expected);
+    const auto copy_chunk =
+        std::bind_front(&LedgerClient::copy_chunks, &user.ledger,
+                        ChunkCopy{administrator_run_id, {{extent.id, extent.size_bytes}}, run_id});
+    EXPECT_EQ(
+        get_error_code([&] { simulation.await_result<GroupNumbers>(copy_chunk).get_value(); }),
+        expected);
+  }
+}
+
+TEST(TeamTest, AUsersWriteBackStoresNoNewChunk) {
+  SimulatedCluster cluster;
+  UserLedger user(cluster);
+  const std::string chunk = build_chunk({Record()}, {"run"});
+  v1::PutObjectRequest request;
+  request.set_run_id("run");
+  request.set_is_write_back(true);
+  request.mutable_object()->set_id(compute_content_hash(chunk));
+  request.mutable_object()->set_content(chunk);
+  const auto write_back = [&](SimulatedNode& node) {
+    return cluster.simulation.await_result<v1::PutObjectResponse>([&](auto on_response) {
+      call_method(node, "storage-0", storage_methods::kPutChunk, request, 1'000, on_response);
+    });
+  };
+  cluster.simulation.run_for(1'000);
+  EXPECT_FALSE(write_back(user.node).is_ok());
+  EXPECT_TRUE(cluster.get_storage_node("storage-0").get_status().bytes_by_run.empty());
+
+  // A user's reader still counts a chunk that only one of the two reachable nodes has.
+  ASSERT_TRUE(write_back(cluster.get_node("client")).is_ok());
+  cluster.crash_node("storage-1");
+  RunVerifier verifier(user.ledger, "run", {{}});
+  cluster.simulation.await_result<bool>(std::bind_front(&RunVerifier::refresh_chunks, &verifier))
+      .get_value();
+  EXPECT_EQ(verifier.get_chunk_count(), 1U);
+  EXPECT_EQ(cluster.get_storage_node("storage-2").get_status().chunk_counts_by_run["run"], 1U);
+}
+
+TEST(TeamTest, AUserCannotSubmitARunWithTheIdOfAnAdministrators) {
+  SimulatedCluster cluster;
+  RunInfo run = cluster.wait_for_run(cluster.submit_run({kSmallProgram})).run;
+  run.run_id = "20270101-0123456789";
+  v1::SubmitRunRequest request;
+  request.set_run(encode_run(run));
+  UserLedger user(cluster);
+  const v1::ChangeOutcome outcome =
+      cluster.simulation
+          .await_result<v1::ChangeOutcome>([&](auto on_outcome) {
+            call_method(user.node, "coordinator-0", kSubmitRunMethod, request, 5'000, on_outcome);
+          })
+          .get_value();
+  EXPECT_NE(outcome.refusal_message().find("ends with -b"), std::string::npos);
+  EXPECT_EQ(list_run_ids(cluster).size(), 1U);
 }
 
 }  // namespace
