@@ -52,6 +52,7 @@ class NodeProcess {
     const StorageGroup group = config_.get_storage_group(node_.group_number);
     const std::vector<std::string> names = group.list_node_names();
     StorageNodeOptions options{node_.name, names, group.number};
+    options.max_validation_count = std::max(2U, loop_.get_core_count());
     std::optional<bool> is_foreign;
     if (!check_cluster_mark(config_, directory)) {
       options.on_origin_verdict = [&](bool verdict) { is_foreign = verdict; };

@@ -7,9 +7,10 @@
 namespace heddle {
 namespace {
 
-// A validation holds one decompressed chunk in memory. More of them than cores would only take CPU
-// time from the threads that answer queries.
+// A validation holds one decompressed chunk in memory.
 constexpr size_t kMaxConcurrentValidations = 8;
+// A write that outlasts its client's timeout of 10 s is sent again, which lengthens the queue.
+constexpr double kMaxValidationWaitMs = 4'000;
 constexpr size_t kMaxConcurrentReads = 16;
 constexpr size_t kMaxWaitingReads = 4096;
 constexpr uint64_t kWriteOverheadBytes = 1024;
@@ -28,7 +29,7 @@ LocalReplica::LocalReplica(EventLoop& loop, const StorageNodeOptions& options, s
       on_disk_failure_(std::move(on_disk_failure)),
       epoch_(options.storage_node_names.size()),
       runs_(std::move(runs)),
-      validations_(loop, std::clamp<size_t>(loop.get_core_count(), 2, kMaxConcurrentValidations)),
+      validations_(loop, std::min(options.max_validation_count, kMaxConcurrentValidations)),
       reads_(loop, kMaxConcurrentReads),
       compactions_(loop, 1),
       scope_(loop) {
@@ -54,7 +55,9 @@ void LocalReplica::write_objects(std::vector<StoreWrite> writes, Callback<WriteS
   // A run may queue as many bytes as remain free, so N overloading runs leave 1 / (N + 1) of the
   // limit to the others. A run with no queued write is never refused.
   const auto [run, is_first_write] = queued_bytes_by_run_.try_emplace(run_id, 0);
-  if (!is_first_write && !is_repair && run->second + queued_bytes_ >= options_.max_queued_bytes) {
+  if (!is_first_write && !is_repair &&
+      (run->second + queued_bytes_ >= options_.max_queued_bytes ||
+       estimate_validation_wait_ms(run_id) > kMaxValidationWaitMs)) {
     return on_status(Error(ErrorCode::kUnavailable,
                            fmt::format("{}: {} bytes of writes are queued, {} of them for this run",
                                        kOverloadMessage, queued_bytes_, run->second)));
@@ -91,7 +94,18 @@ void LocalReplica::write_objects(std::vector<StoreWrite> writes, Callback<WriteS
 }
 
 LocalReplica::RunValidations::RunValidations(EventLoop& loop)
-    : queue(loop, kMaxConcurrentValidations) {}
+    : queue(loop, kMaxConcurrentValidations), completion_time_ms(loop.get_monotonic_time_ms()) {}
+
+void LocalReplica::RunValidations::record_completion(int64_t now_ms) {
+  const auto interval_ms = static_cast<double>(now_ms - std::exchange(completion_time_ms, now_ms));
+  mean_interval_ms += (interval_ms - mean_interval_ms) / 16;
+}
+
+double LocalReplica::estimate_validation_wait_ms(const std::string& run_id) const {
+  const auto run = validations_by_run_.find(run_id);
+  if (run == validations_by_run_.end()) return 0;
+  return run->second.mean_interval_ms * static_cast<double>(run->second.unfinished_count);
+}
 
 // Each run has only a few entries in validations_, so its backlog does not delay the other runs.
 void LocalReplica::add_validation(const std::string& run_id, OperationQueue::Operation validation) {
@@ -104,6 +118,7 @@ void LocalReplica::add_validation(const std::string& run_id, OperationQueue::Ope
               validation([this, run, release, release_run] {
                 release();
                 release_run();
+                run->second.record_completion(scope_.get_time_ms());
                 if (--run->second.unfinished_count == 0) validations_by_run_.erase(run);
               });
             });

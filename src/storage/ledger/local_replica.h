@@ -67,11 +67,15 @@ class LocalReplica {
 
   struct RunValidations {
     explicit RunValidations(EventLoop& loop);
+    void record_completion(int64_t now_ms);
 
     OperationQueue queue;
     size_t unfinished_count = 0;
+    int64_t completion_time_ms;   // The last one.
+    double mean_interval_ms = 0;  // Between the recent completions.
   };
 
+  double estimate_validation_wait_ms(const std::string& run_id) const;
   void add_validation(const std::string& run_id, OperationQueue::Operation validation);
   void run_read(std::function<void(const ObjectStore&)> read, Callback<> on_done);
   void start_commit();

@@ -59,14 +59,15 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
       errors_[node] = "too many unanswered writes";
       return schedule_retry();
     }
-    if (auto& refusal = replicas_.upload_refusals[node]; refusal && request_->is_upload) {
-      auto& [retry_time_ms, error] = *refusal;
-      if (replicas_.get_time_ms() < retry_time_ms) {
-        errors_[node] = error;
+    if (const auto entry = replicas_.upload_refusals.find({node, request_->upload_run_id});
+        entry != replicas_.upload_refusals.end()) {
+      UploadRefusal& refusal = entry->second;
+      if (replicas_.get_time_ms() < refusal.retry_time_ms) {
+        errors_[node] = refusal.error;
         failed_nodes_ |= 1U << node;
         return schedule_retry();
       }
-      retry_time_ms = replicas_.get_time_ms() + kRefusalTimeoutMs;
+      refusal.retry_time_ms = replicas_.get_time_ms() + kRefusalTimeoutMs;
     }
     const uint64_t byte_count = message.size() + kRequestOverheadBytes;
     replicas_.unanswered_write_bytes[node] += byte_count;
@@ -85,7 +86,7 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
   }
 
   void handle_response(size_t node, Result<v1::PutObjectResponse> result) {
-    if (request_->is_upload) record_refusal(node, result);
+    if (!request_->upload_run_id.empty()) record_refusal(node, result);
     if (!result.is_ok()) {
       errors_[node] = result.get_error().what();
       failed_nodes_ |= 1U << node;
@@ -108,15 +109,13 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
     }
   }
 
-  // An overloaded node still takes the chunks of other runs.
   void record_refusal(size_t node, const Result<v1::PutObjectResponse>& result) {
-    auto& refusal = replicas_.upload_refusals[node];
-    const std::string error = result.is_ok() ? "" : result.get_error().what();
-    if (result.is_ok() || result.get_error().get_code() != ErrorCode::kUnavailable ||
-        error.find(kOverloadMessage) != std::string::npos) {
-      return refusal.reset();
+    const std::pair key(node, request_->upload_run_id);
+    if (!result.is_ok() && result.get_error().get_code() == ErrorCode::kUnavailable) {
+      replicas_.upload_refusals[key].error = result.get_error().what();
+    } else {
+      replicas_.upload_refusals.erase(key);
     }
-    refusal.emplace(refusal ? refusal->first : 0, error);
   }
 
   void record_overload() {

@@ -191,7 +191,7 @@ QuorumRequest make_chunk_write(v1::PutObjectRequest request,
   }
   return {.path = storage_methods::kPutChunk.path,
           .message = request.SerializeAsString(),
-          .is_upload = !request.is_write_back()};
+          .upload_run_id = request.is_write_back() ? "" : request.run_id()};
 }
 
 QuorumRequest make_block_write(v1::PutObjectRequest request, v1::StorageObject block) {

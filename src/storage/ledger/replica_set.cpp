@@ -16,7 +16,6 @@ ReplicaSet::ReplicaSet(EventLoop& loop, Transport& transport, uint32_t group_num
       timeout_ms(timeout_ms),
       unanswered_write_bytes(get_node_count()),
       unanswered_read_counts(get_node_count()),
-      upload_refusals(get_node_count()),
       scope(loop) {
   check_storage_node_count(get_node_count());
   preferred_node_index = loop.generate_random_number() % get_node_count();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,11 @@
 #include "storage/ledger/upload_window.h"
 
 namespace heddle {
+
+struct UploadRefusal {
+  int64_t retry_time_ms = 0;  // When the next upload may be sent.
+  std::string error;
+};
 
 class ReplicaSet {
  public:
@@ -42,8 +48,8 @@ class ReplicaSet {
   const int64_t timeout_ms;
   std::vector<uint64_t> unanswered_write_bytes;  // By node.
   std::vector<size_t> unanswered_read_counts;    // By node.
-  // By node: while it refuses uploads, when the next one may be sent to it, and its last error.
-  std::vector<std::optional<std::pair<int64_t, std::string>>> upload_refusals;
+  // By node and run, while the node refuses the run's uploads.
+  std::map<std::pair<size_t, std::string>, UploadRefusal> upload_refusals;
   size_t preferred_node_index;                   // The node that answered the last read first.
   std::optional<int64_t> peak_read_time_ms;      // A decaying maximum over the recent reads.
   std::optional<int64_t> overload_time_ms;       // See LedgerClient::get_overload_time_ms.
@@ -59,8 +65,8 @@ struct QuorumRequest {
   std::string message_with_content;  // For the nodes that respond with needs_content.
   // From this age on, the write fails once a majority's latest attempts have failed.
   int64_t error_timeout_ms = INT64_MAX;
-  // It has new chunks. A node that is down or recovering gets only about one such write a second.
-  bool is_upload = false;
+  // Set for new chunks. A node that refuses those gets only about one such write a second.
+  std::string upload_run_id;
 };
 
 // Sends `request` to all nodes, and succeeds once a majority has acknowledged it in one epoch.

@@ -305,6 +305,51 @@ TEST(StorageTest, OverloadedNodeRefusesWritesAndClientRetries) {
   EXPECT_GT(refusal_count, 0);
 }
 
+TEST(StorageTest, NodeThatRefusesUploadsGetsAboutOneASecond) {
+  StorageCluster cluster(1);
+  cluster.disks[0]->set_capacity(0);
+  int stored_count = 0;
+  for (int number = 0; number < 20; ++number) {
+    cluster.ledger.put_chunk(make_numbered_chunk(number),
+                             [&](const Result<>& result) { stored_count += result.is_ok(); });
+  }
+  cluster.simulation.run_for(1'000);
+  int upload_count = 0;
+  cluster.simulation.observe_call = [&](const ObservedCall&) { ++upload_count; };
+  cluster.simulation.run_for(5'000);
+  EXPECT_LE(upload_count, 5);
+  cluster.disks[0]->set_capacity(1 << 20);
+  cluster.simulation.run_for(3'000);
+  EXPECT_EQ(stored_count, 20);
+}
+
+// The writes in flight take 25 s. If the node queued them all, each would time out and come again.
+TEST(StorageTest, SlowNodeQueuesNoWritesBeyondTheirTimeout) {
+  constexpr int kClientCount = 100;
+  StorageCluster cluster(1);
+  cluster.node_options.max_validation_count = 1;
+  cluster.start_node(0);
+  cluster.simulation.run_for(100);
+  cluster.get_process(0).max_blocking_delay_us = 250'000;
+  std::list<LedgerClient> clients;
+  int stored_count = 0;
+  const std::function<void(LedgerClient&, int)> put_chunk = [&](LedgerClient& client, int number) {
+    client.put_chunk(make_numbered_chunk(number), [&, number](const Result<>& result) {
+      if (!result.is_ok()) return put_chunk(client, number);
+      ++stored_count;
+      put_chunk(client, number + kClientCount);
+    });
+  };
+  for (int number = 0; number < kClientCount; ++number) {
+    LedgerClient& client = clients.emplace_back(cluster.client_node, cluster.client_node,
+                                                LedgerClientOptions{cluster.names});
+    cluster.simulation.run_for(100);
+    put_chunk(client, number);
+  }
+  cluster.simulation.run_for(100'000);
+  EXPECT_GT(stored_count, 200);  // The node has validated 400 writes.
+}
+
 TEST(StorageTest, BacklogOfOneRunDoesNotDelayAnotherRun) {
   constexpr int kBacklogSize = 200;
   StorageCluster cluster(1);
