@@ -12,13 +12,13 @@ namespace {
 constexpr size_t kPrefetchDistance = 3;
 
 void prefetch_flags(uint64_t page) {
-  __builtin_prefetch(&page_tracker->statuses[page], 1);
-  __builtin_prefetch(get_line_flags(page * kPageSize), 1);
+  prefetch_line(&page_tracker->statuses[page]);
+  prefetch_line(get_line_flags(page * kPageSize));
 }
 
 void prefetch_marks(uint64_t page) {
   for_each_bit(get_flagged_lines(page), [&](uint64_t line) {
-    __builtin_prefetch(get_shadow(page * kPageSize + line * kLineSize), 1);
+    prefetch_line(get_shadow(page * kPageSize + line * kLineSize));
   });
 }
 

@@ -72,9 +72,14 @@ struct Line {
   }
 };
 
+// GCC removes the calls of a function that has no other effect than __builtin_prefetch.
+[[gnu::always_inline]] inline void prefetch_line(const void* address) {
+  asm volatile("prefetcht0 %a0" : : "p"(address));
+}
+
 inline void prefetch_bytes(const void* bytes, uint64_t size) {
   for (uint64_t offset = 0; offset < size; offset += sizeof(Line)) {
-    __builtin_prefetch(static_cast<const char*>(bytes) + offset);
+    prefetch_line(static_cast<const char*>(bytes) + offset);
   }
 }
 

@@ -94,8 +94,7 @@ RegionImagePointer SegmentRecorder::record_bytes(std::span<const PageEffect> eff
     pages |= get_page_bit(commit.touched.page);
     line_count += std::popcount(bytes.lines);
     if (is_input && commit.original_content != nullptr) return;
-    for_each_bit(bytes.lines,
-                 [&](uint64_t line) { __builtin_prefetch(values + line * kLineSize); });
+    for_each_bit(bytes.lines, [&](uint64_t line) { prefetch_line(values + line * kLineSize); });
   });
 
   if (line_count <= max_line_count) {
