@@ -146,7 +146,8 @@ void AccessCollector::add_page(const TouchedPage& touched, const PageMarks& mark
   if (status.has_use_after_free || has_checked_freed_byte(marks)) {
     accesses_by_kind_[0].push_back({touched.page, AccessKind::kUseAfterFree});
   }
-  status = {.is_watched = status.is_watched};
+  status = {.is_watched = status.is_watched,
+            .previous_line_count = static_cast<uint8_t>(std::popcount(marks.flagged_lines))};
   if ((marks.all_marks & kTouched) == 0 && touched.saved_bytes == nullptr) return;
   // Instrumented code is monitored if it cannot be identified. The accesses that it reports are
   // left to the race detector.

@@ -45,9 +45,10 @@ struct TouchedPage {
 
 struct PageTracker {
   struct PageStatus {
-    uint32_t list_number;     // 0, or 1 + the page's index in `touched_pages`.
-    bool has_use_after_free;  // Of a returned frame, or of a block that is allocated again.
-    bool is_watched;          // Accesses go to the RaceReporter as well.
+    uint32_t list_number;         // 0, or 1 + the page's index in `touched_pages`.
+    bool has_use_after_free;      // Of a returned frame, or of a block that is allocated again.
+    bool is_watched;              // Accesses go to the RaceReporter as well.
+    uint8_t previous_line_count;  // Of the lines with shadow marks in its previous segment.
   };
 
   PageTable<PageStatus> statuses;

@@ -31,6 +31,25 @@ void copy_bytes(uint8_t* destination, const uint8_t* source, uint64_t mask) {
   }
 }
 
+// A walk of a container would wait for one line at a time, and these loads overlap. Prefetch
+// instructions do not work: the processor drops most of so many.
+void load_lines(const uint8_t* page) {
+#pragma GCC unroll 64
+  for (uint64_t offset = 0; offset < kPageSize; offset += kLineSize) {
+    static_cast<void>(*static_cast<const volatile uint8_t*>(page + offset));
+  }
+}
+
+void warm_dense_page(uint64_t page) {
+  constexpr uint8_t kMinLineCount = 16;
+  if (get_page_flag(page) != kUntouchedPage || !kHeaps.get_range().contains(page * kPageSize) ||
+      page_tracker->statuses[page].previous_line_count < kMinLineCount) {
+    return;
+  }
+  load_lines(get_shadow(page * kPageSize));
+  load_lines(to_pointer(page * kPageSize));
+}
+
 uint64_t get_capacity_log(uint64_t lines) {
   return std::bit_width(std::max<uint64_t>(std::popcount(lines), 1) - 1);
 }
@@ -38,6 +57,7 @@ uint64_t get_capacity_log(uint64_t lines) {
 }  // namespace
 
 [[gnu::flatten]] void VersionedMemory::prepare_page(TouchedPage& touched, bool is_write) {
+  warm_dense_page(touched.page);
   Page& page = instance_->get_current_page(touched.page);
   if (page.state == State::kDeferred) return instance_->copy_content(touched.page);
   if (touched.saved_bytes != nullptr ||
@@ -60,7 +80,7 @@ void VersionedMemory::copy_content(uint64_t page) {
   const Region& region = regions_[get_region(page_number)];
   const std::span<const LoggedImage> log = *region.log;
   size_t index = page.log_size;
-  __builtin_prefetch(page.last_copy);
+  prefetch_line(page.last_copy);
   if (index != 0 && (index > log.size() || log[index - 1].version != page.version)) {
     index = undo_outdated_copies(page_number, log);
   }
@@ -100,7 +120,7 @@ size_t VersionedMemory::undo_outdated_copies(uint64_t page_number,
 void VersionedMemory::undo_copies(uint64_t page_number, uint32_t kept_count) {
   for (Page& page = get_page(page_number); page.copy_count > kept_count; --page.copy_count) {
     CopyRecord* record = page.last_copy;
-    __builtin_prefetch(record->previous);
+    prefetch_line(record->previous);
     if (record->saved_lines == 0) {
       page.defer_content(record->old_content);
     } else {
@@ -133,7 +153,7 @@ void VersionedMemory::copy_image(uint64_t page_number, const LoggedImage& logged
     push_copy_record(page, logged, kAllBits, bytes);
     return page.defer_content(image.content);
   }
-  for_each_bit(image.bytes.lines, [&](uint64_t line) { __builtin_prefetch(image.get_line(line)); });
+  for_each_bit(image.bytes.lines, [&](uint64_t line) { prefetch_line(image.get_line(line)); });
   if (page.state == State::kDeferred) copy_content(page_number);
   push_copy_record(page, logged, image.bytes.lines, bytes);
   for_each_bit(image.bytes.lines, [&](uint64_t line) {
@@ -152,7 +172,7 @@ void VersionedMemory::push_copy_record(Page& page, const LoggedImage& logged,
   if (record != nullptr) {
     free_copy_records_[capacity_log] = record->previous;
     // Its link is the only load that the next copy of this size would wait for.
-    __builtin_prefetch(record->previous, 1);
+    prefetch_line(record->previous);
   } else {
     record = to_pointer<CopyRecord>(copy_records_.end);
     copy_records_.end += sizeof(CopyRecord) + (kLineSize << capacity_log);
