@@ -51,10 +51,12 @@ target_link_options(heddle_runtime PRIVATE
   # The runtime's std::random_device replaces the one in libstdc++.a.
   LINKER:--allow-multiple-definition,--gc-sections)
 
-# Each directory of the host and of the kernel model is one translation unit.
+# Each directory of the host and of the kernel model is one translation unit, and so is malloc.
 foreach(source IN LISTS host_sources guest_sources)
   if(source MATCHES "/runtime/host/(.*/)?([^/]+)/[^/]+$")
     set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${CMAKE_MATCH_2})
+  elseif(source MATCHES "/runtime/guest/heap/(allocator|block_placement)")
+    set_source_files_properties(${source} PROPERTIES UNITY_GROUP allocator)
   elseif(source MATCHES "/runtime/guest/kernel/([^/]+)/")
     set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${CMAKE_MATCH_1})
   endif()

@@ -18,6 +18,8 @@ namespace heddle::runtime {
 inline constexpr uint64_t kBlockHeaderSize = 16;
 // Large blocks are whole pages, and the detectors learn of them by a request instead of by marks.
 inline constexpr uint64_t kLargeBlockSize = 8 * kPageSize;
+// The allocator and its helpers have short paths for the blocks up to this size.
+inline constexpr uint64_t kMaxSmallBlockSize = 1024;
 inline constexpr uint64_t kHugePageBlockSize = 4 * kMebibyte;
 
 // The end of a thread's slot of kHeaps has a pool (guest/heap/block_pool.h) for each size class
@@ -36,7 +38,8 @@ inline constexpr uint32_t kSiteBitCount = 14;
 
 struct AllocatedBlock {
   uint64_t block : 48;
-  uint64_t site : 16;
+  uint64_t site : 15;
+  uint64_t needs_pattern : 1;  // heddle_mark_new_block fills it with kUninitializedByte.
 };
 
 struct BlockDescriptor {

@@ -52,6 +52,8 @@ struct ControlBlock {
   SegmentPartState parts;
   // Rises whenever the results in host/x86/search_loop.h may have become invalid.
   uint64_t search_epoch;
+  // A bit for each size class for which heddle_pop_temporary_block may return a block.
+  uint64_t stacked_block_classes;
 };
 
 static_assert(offsetof(RequestHeader, service) == 1 &&

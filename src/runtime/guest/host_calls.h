@@ -93,6 +93,9 @@ inline void copy_unchecked(void* destination, const void* source, size_t size) {
   asm volatile("rep movsb" : "+D"(destination), "+S"(source), "+c"(size) : : "memory");
 }
 
+// Keeps the caller's frame on the stack during the preceding call, where findings need it.
+[[gnu::always_inline]] inline void prevent_tail_call() { asm volatile(""); }
+
 // Converts an error number to the convention of -1 and errno.
 inline int report_through_errno(int error_number) {
   if (error_number == 0) return 0;

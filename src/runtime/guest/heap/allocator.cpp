@@ -23,12 +23,14 @@ struct AllocationOptions {
 };
 
 constexpr uint64_t kMinAlignment = sizeof(BlockHeader);
-// Each end of a new block gets a pattern of this size, so that an uninitialized lock is invalid.
-// The middle of a large block stays untouched, and so costs no memory.
-constexpr uint64_t kMaxPatternSize = kLargeBlockSize / 2;
 // realloc moves a block that could stay, which exposes stale pointers. This limit on
 // ThreadHeap::moved_bytes keeps an array that grows by single elements from taking quadratic time.
 constexpr uint64_t kMaxMovedBytes = 4 * kMebibyte;
+
+template <typename Fields>
+uint64_t to_bits(Fields fields) {
+  return std::bit_cast<uint64_t>(fields);
+}
 
 bool is_libc_code(const void* return_address) {
   return guest_configuration.libc_range.contains(to_address(return_address)) ||
@@ -42,40 +44,25 @@ uint32_t identify_site(const void* caller, const void* frame, uint32_t size_clas
   return key * kMultiplier >> (64 - kSiteBitCount);
 }
 
-// The stores are volatile, since the race detector would check a call of memset.
-void fill_with_pattern(uint8_t* pointer, uint64_t size) {
-  using Vector [[gnu::vector_size(kMinAlignment)]] = uint8_t;
-  size = align_up(size, sizeof(Vector));
-  for (uint64_t offset = 0; offset < size; offset += sizeof(Vector)) {
-    if (offset == kMaxPatternSize) offset = std::max(offset, size - kMaxPatternSize);
-    *reinterpret_cast<volatile Vector*>(pointer + offset) = Vector{} + kUninitializedByte;
+// An allocation by the host would give the two executors different heap addresses.
+void check_guest_stack(const void* frame) {
+  if (!kGuestMemory.contains(to_address(frame))) {
+    exit_with_error("the host has called the guest's malloc");
   }
 }
 
-void* allocate_block(uint64_t size, uint64_t alignment, AllocationOptions options = {}) {
-  // An allocation by the host would give the two executors different heap addresses.
-  if (!kGuestMemory.contains(to_address(__builtin_frame_address(0)))) {
-    exit_with_error("the host has called the guest's malloc");
+void mark_block(void* pointer, BlockDescriptor descriptor, AllocatedBlock allocated,
+                bool is_reused) {
+  if (is_reused ? heddle_mark_reused_block(pointer, descriptor, allocated)
+                : heddle_mark_new_block(pointer, descriptor, allocated)) {
+    note_bulk_site(allocated.site);
   }
-  if (size > kMaxAllocationSize || alignment > kGibibyte) {
-    errno = ENOMEM;
-    return nullptr;
-  }
-  size = std::max<uint64_t>(size, 1);
-  alignment = std::max(std::bit_ceil(alignment), kMinAlignment);
-  const bool is_aligned = size >= kLargeBlockSize && alignment <= kPageSize;
-  BlockDescriptor descriptor{
-      .size = size,
-      .size_class = get_size_class(is_aligned ? size : size + alignment - kMinAlignment),
-      .state = BlockDescriptor::kInUse};
+}
 
-  // There is one region of huge pages, whose freed blocks go to the program's lists.
-  const bool is_for_libc =
-      is_libc_code(options.caller) && descriptor.get_block_size() < kHugePageBlockSize;
-  const uint32_t site =
-      identify_site(options.caller, __builtin_frame_address(0), descriptor.size_class);
-  const auto [block, origin] =
-      is_for_libc ? place_libc_block(descriptor) : place_block(descriptor, site);
+// Writes the headers of a placed block, tells the host, and returns the program's pointer.
+[[gnu::noinline]] void* start_block(Placement placement, BlockDescriptor descriptor,
+                                    uint64_t alignment, bool is_zeroed, AllocatedBlock allocated) {
+  const uint64_t block = allocated.block = placement.block;
   BlockHeader& header = get_header(block);
   const BlockDescriptor previous = read_previous_descriptor(header);
   const bool is_reused = previous.state != 0;
@@ -83,7 +70,7 @@ void* allocate_block(uint64_t size, uint64_t alignment, AllocationOptions option
   uint8_t* pointer = to_pointer(align_up(block, alignment));
   descriptor.is_padded = to_address(pointer) != block;
   descriptor.was_shared = previous.was_shared;
-  store_fields(header.origin, origin);
+  store_fields(header.origin, placement.origin);
   store_fields(header.descriptor, descriptor);
   if (descriptor.is_padded) {
     BlockHeader& second_header = get_header(to_address(pointer));
@@ -93,15 +80,63 @@ void* allocate_block(uint64_t size, uint64_t alignment, AllocationOptions option
   if (descriptor.is_large() && (is_reused || __libc_single_threaded == 0)) {
     call_service(Service::kAllocatePages, to_pointer(block), descriptor.get_block_size());
   }
-  if (is_reused ? heddle_mark_reused_block(pointer, descriptor, {block, site})
-                : heddle_mark_new_block(pointer, descriptor, {block, site})) {
-    note_bulk_site(site);
+  mark_block(pointer, descriptor, allocated, is_reused);
+  return is_reused && is_zeroed ? std::memset(pointer, 0, descriptor.size) : pointer;
+}
+
+[[gnu::noinline]] void* allocate_block(uint64_t size, uint64_t alignment,
+                                       AllocationOptions options = {}) {
+  check_guest_stack(__builtin_dwarf_cfa());
+  if (size > kMaxAllocationSize || alignment > kGibibyte) {
+    errno = ENOMEM;
+    return nullptr;
   }
-  if (!is_reused) {
-    if (!options.is_zeroed && !is_for_libc) fill_with_pattern(pointer, size);
-    return pointer;
+  size = std::max<uint64_t>(size, 1);
+  alignment = std::max(std::bit_ceil(alignment), kMinAlignment);
+  const bool is_aligned = size >= kLargeBlockSize && alignment <= kPageSize;
+  const BlockDescriptor descriptor{
+      .size = size,
+      .size_class = get_size_class(is_aligned ? size : size + alignment - kMinAlignment),
+      .state = BlockDescriptor::kInUse};
+
+  // There is one region of huge pages, whose freed blocks go to the program's lists.
+  const bool is_for_libc =
+      is_libc_code(options.caller) && descriptor.get_block_size() < kHugePageBlockSize;
+  const uint32_t site = identify_site(options.caller, __builtin_dwarf_cfa(), descriptor.size_class);
+  const Placement placement =
+      is_for_libc
+          ? place_libc_block(descriptor)
+          : place_block(descriptor, site, heddle_pop_temporary_block(descriptor.size_class));
+  return start_block(placement, descriptor, alignment, options.is_zeroed,
+                     {.site = site, .needs_pattern = !options.is_zeroed && !is_for_libc});
+}
+
+// As allocate_block, for the program's malloc of 1 to kMaxSmallBlockSize bytes. Each instruction
+// here counts, since translated code marks its accesses. GCC would assemble bit fields in memory.
+void* allocate_small_block(uint64_t size, const void* caller, const void* frame) {
+  check_guest_stack(frame);
+  const uint32_t size_class = get_size_class(size);
+  const uint64_t site = identify_site(caller, frame, size_class);
+  const uint64_t temporary = heddle_pop_temporary_block(size_class);
+  const uint64_t block = try_place_small_block(size_class, site, temporary);
+  uint64_t descriptor = size | size_class * to_bits<BlockDescriptor>({.size_class = 1}) |
+                        to_bits<BlockDescriptor>({.state = BlockDescriptor::kInUse});
+  const auto allocated =
+      std::bit_cast<AllocatedBlock>(block | site * to_bits<AllocatedBlock>({.site = 1}) |
+                                    to_bits<AllocatedBlock>({.needs_pattern = 1}));
+  if (block == 0) [[unlikely]] {
+    const auto fields = std::bit_cast<BlockDescriptor>(descriptor);
+    return start_block(place_block(fields, site, temporary), fields, kMinAlignment, false,
+                       allocated);
   }
-  return options.is_zeroed ? std::memset(pointer, 0, size) : pointer;
+  BlockHeader& header = *to_pointer<BlockHeader>(block - kBlockHeaderSize);
+  const BlockDescriptor previous = read_previous_descriptor(header);
+  descriptor |= std::bit_cast<uint64_t>(previous) & to_bits<BlockDescriptor>({.was_shared = 1});
+  store_fields(header.origin, std::bit_cast<BlockOrigin>(site));
+  store_fields(header.descriptor, std::bit_cast<BlockDescriptor>(descriptor));
+  mark_block(to_pointer(block), std::bit_cast<BlockDescriptor>(descriptor), allocated,
+             previous.state != 0);
+  return to_pointer(block);
 }
 
 // Returns whether `pointer` is in use, and reports it otherwise.
@@ -130,15 +165,18 @@ bool reserve_move(const BlockHeader& header) {
   return true;
 }
 
-}  // namespace
-
-HEDDLE_EXPORT __attribute__((flatten)) void free(void* pointer) noexcept {
-  if (pointer == nullptr || !check_block(pointer)) return;
-  BlockHeader& header = get_header(to_address(pointer));
-  BlockDescriptor descriptor = header.descriptor;
-  const uint64_t block = descriptor.is_padded ? header.link : to_address(pointer);
+// Tells the host, and returns the descriptor of the freed block.
+BlockDescriptor mark_freed_block(void* pointer, BlockDescriptor descriptor, uint64_t block) {
   descriptor.was_shared = heddle_mark_freed_block(pointer, descriptor, block);
   descriptor.state = BlockDescriptor::kFree;
+  return descriptor;
+}
+
+[[gnu::noinline]] void free_block(void* pointer) {
+  if (!check_block(pointer)) return;
+  BlockHeader& header = get_header(to_address(pointer));
+  const uint64_t block = header.descriptor.is_padded ? header.link : to_address(pointer);
+  const BlockDescriptor descriptor = mark_freed_block(pointer, header.descriptor, block);
   if (descriptor.is_padded) store_fields(header.descriptor, descriptor);
   release_block(block, descriptor.is_padded ? get_header(block) : header, descriptor);
   if (descriptor.is_large()) {
@@ -146,8 +184,31 @@ HEDDLE_EXPORT __attribute__((flatten)) void free(void* pointer) noexcept {
   }
 }
 
+}  // namespace
+
+HEDDLE_EXPORT __attribute__((flatten)) void free(void* pointer) noexcept {
+  if (pointer == nullptr) return;
+  const uint64_t block = to_address(pointer);
+  const auto descriptor =
+      BlockPool::may_have_table_header(block)
+          ? BlockDescriptor{}
+          : std::bit_cast<BlockDescriptor>(to_pointer<volatile uint64_t>(block)[-1]);
+  if (descriptor.state == BlockDescriptor::kInUse && !descriptor.is_padded &&
+      descriptor.size_class <= get_size_class(kMaxSmallBlockSize)) {
+    release_small_block(block, mark_freed_block(pointer, descriptor, block));
+  } else {
+    free_block(pointer);
+  }
+  prevent_tail_call();
+}
+
 HEDDLE_EXPORT __attribute__((flatten)) void* malloc(size_t size) noexcept {
-  return allocate_block(size, kMinAlignment, {.caller = __builtin_return_address(0)});
+  const void* caller = __builtin_return_address(0);
+  void* pointer = size - 1 < kMaxSmallBlockSize && !is_libc_code(caller)
+                      ? allocate_small_block(size, caller, __builtin_dwarf_cfa())
+                      : allocate_block(size, kMinAlignment, {.caller = caller});
+  prevent_tail_call();
+  return pointer;
 }
 
 HEDDLE_EXPORT void* calloc(size_t count, size_t element_size) noexcept {

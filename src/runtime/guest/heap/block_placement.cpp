@@ -80,20 +80,27 @@ bool is_reuse_suspended(const ThreadHeap& heap) {
 }
 
 // Returns 0 if the pool is full.
+uint64_t take_lowest_block(ThreadId thread, uint32_t size_class) {
+  const BlockPool pool(thread, size_class);
+  const std::optional<uint64_t> slot = pool.take_lowest_slot();
+  if (!slot) return 0;
+  if (read_previous_descriptor(*to_pointer<BlockHeader>(pool.locate_slot_header(*slot))).state ==
+      0) {
+    ThreadHeap& heap = get_guest_thread(thread).heap;
+    heap.classes[size_class].created_slot_count = *slot + 1;
+    // An exact sum would be an input of each segment that allocates.
+    if (const uint64_t count = pool.count_mebibytes(*slot + 1) - pool.count_mebibytes(*slot)) {
+      heap.pooled_mebibyte_count += count;
+      check_memory_limit(heap, false);
+    }
+  }
+  return pool.get_block(*slot);
+}
+
+// As take_lowest_block, but skips the quarantined blocks if `is_suspended`.
 uint64_t take_pooled_block(ThreadHeap& heap, BlockDescriptor descriptor, bool is_suspended) {
   if (descriptor.size_class >= kPooledClassCount) return 0;
-  const BlockPool pool(current_thread_id, descriptor.size_class);
-  while (const std::optional<uint64_t> slot = pool.take_lowest_slot()) {
-    const uint64_t block = pool.get_block(*slot);
-    if (read_previous_descriptor(*to_pointer<BlockHeader>(pool.locate_slot_header(*slot))).state ==
-        0) {
-      heap.classes[descriptor.size_class].created_slot_count = *slot + 1;
-      // An exact sum would be an input of each segment that allocates.
-      if (const uint64_t count = pool.count_mebibytes(*slot + 1) - pool.count_mebibytes(*slot)) {
-        heap.pooled_mebibyte_count += count;
-        check_memory_limit(heap, false);
-      }
-    }
+  while (const uint64_t block = take_lowest_block(current_thread_id, descriptor.size_class)) {
     if (!is_suspended || !is_quarantined(heap, block)) return block;
     heap.quarantined_bytes += descriptor.get_block_size();
   }
@@ -143,20 +150,20 @@ uint64_t take_released_block(ThreadId thread, uint32_t size_class) {
   return pool.get_block(number - 1);
 }
 
-// Returns the block that the segment has freed last if that is a temporary of its pool, or else 0.
-uint64_t take_temporary_block(uint32_t size_class) {
-  const uint64_t block = heddle_pop_temporary_block(size_class);
-  if (block == 0 || !BlockPool::is_block_of_thread(block, current_thread_id)) return 0;
-  const BlockPool pool(current_thread_id, size_class);
-  const uint64_t slot = pool.get_slot(block);
+// Returns `temporary` if that is a free block of the pool, or else 0.
+uint64_t take_temporary_block(ThreadId thread, uint32_t size_class, uint64_t temporary) {
+  if (!BlockPool::is_block_of_thread(temporary, thread)) return 0;
+  const BlockPool pool(thread, size_class);
+  const uint64_t slot = pool.get_slot(temporary);
   if (pool.is_used(slot)) return 0;
   pool.take_slot(slot);
-  return block;
+  return temporary;
 }
 
-Placement place_own_block(ThreadHeap& heap, BlockDescriptor descriptor, uint32_t site) {
-  if (const uint64_t block = take_temporary_block(descriptor.size_class)) {
-    return {block, {.site = site}};
+Placement place_own_block(ThreadHeap& heap, BlockDescriptor descriptor, uint32_t site,
+                          uint64_t temporary) {
+  if (take_temporary_block(current_thread_id, descriptor.size_class, temporary) != 0) {
+    return {temporary, {.site = site}};
   }
   const bool is_suspended = is_reuse_suspended(heap);
   const bool follows_single_free = take_pending_free(heap.classes[descriptor.size_class]);
@@ -216,14 +223,15 @@ uint64_t take_donated_block(ThreadId donor, BlockDescriptor descriptor) {
   return {donated_block, placement.origin};
 }
 
-void release_program_block(ThreadHeap& heap, uint64_t block, BlockDescriptor descriptor,
+void release_program_block(ThreadId thread, uint64_t block, BlockDescriptor descriptor,
                            BlockOrigin origin) {
+  ThreadHeap& heap = get_guest_thread(thread).heap;
   SizeClassState& state = heap.classes[descriptor.size_class];
   const bool needs_list = descriptor.was_shared || origin.is_from_list;
   if (needs_list) count_pending_free(state, is_container_block(heap, block, origin));
-  if (BlockPool::is_block_of_thread(block, current_thread_id) &&
+  if (BlockPool::is_block_of_thread(block, thread) &&
       (!needs_list || (descriptor.was_shared && is_bulk_site(heap, origin.site)))) {
-    const BlockPool pool(current_thread_id, descriptor.size_class);
+    const BlockPool pool(thread, descriptor.size_class);
     const uint64_t slot = pool.get_slot(block);
     if (descriptor.was_shared) state.released_slot_number = slot + 1;
     return pool.release_slot(slot);
@@ -255,15 +263,30 @@ void add_unpooled_free_blocks(uint64_t list, struct mallinfo2& statistics) {
 
 }  // namespace
 
-[[gnu::flatten]] Placement place_block(BlockDescriptor descriptor, uint32_t site) {
+[[gnu::flatten, gnu::noinline]] Placement place_block(BlockDescriptor descriptor, uint32_t site,
+                                                      uint64_t temporary) {
   ThreadHeap& heap = get_guest_thread().heap;
-  const Placement placement = place_own_block(heap, descriptor, site);
+  const Placement placement = place_own_block(heap, descriptor, site, temporary);
   if (heap.donor.number != 0 && heap.donor.number != current_thread_id + uint64_t{1}) [[unlikely]] {
     return replace_by_donated_block(heap, descriptor, placement);
   }
   uint64_t& donated_list = heap.classes[descriptor.size_class].donated_list;
   if (donated_list != 0) donated_list = 0;
   return placement;
+}
+
+uint64_t try_place_small_block(uint32_t size_class, uint32_t site, uint64_t temporary) {
+  if (size_class > get_size_class(kMaxSmallBlockSize)) __builtin_unreachable();
+  const ThreadId thread = current_thread_id;
+  const ThreadHeap& heap = get_guest_thread(thread).heap;
+  const SizeClassState& state = heap.classes[size_class];
+  if ((heap.donor.number | state.donated_list) != 0) return 0;
+  if (temporary != 0) return take_temporary_block(thread, size_class, temporary);
+  if (guest_process.heap.is_reuse_suspended || state.pending_free_count != 0 ||
+      (!is_bulk_site(heap, site) && state.free_list != 0)) {
+    return 0;
+  }
+  return take_lowest_block(thread, size_class);
 }
 
 Placement place_libc_block(BlockDescriptor descriptor) {
@@ -273,8 +296,8 @@ Placement place_libc_block(BlockDescriptor descriptor) {
   return {append_block(descriptor, kLibcHeaps, heap.libc_bytes, kLibcHeaps.slot_size)};
 }
 
-[[gnu::flatten]] void release_block(uint64_t block, BlockHeader& header,
-                                    BlockDescriptor descriptor) {
+[[gnu::flatten, gnu::noinline]] void release_block(uint64_t block, BlockHeader& header,
+                                                   BlockDescriptor descriptor) {
   ThreadHeap& heap = get_guest_thread().heap;
   const BlockOrigin origin = header.origin;
   store_fields(header.descriptor, descriptor);
@@ -289,7 +312,18 @@ Placement place_libc_block(BlockDescriptor descriptor) {
     block = origin.replaced_block;
     store_fields(get_header(block).descriptor, descriptor);
   }
-  release_program_block(heap, block, descriptor, origin);
+  release_program_block(current_thread_id, block, descriptor, origin);
+}
+
+void release_small_block(uint64_t block, BlockDescriptor descriptor) {
+  if (descriptor.size_class > get_size_class(kMaxSmallBlockSize)) __builtin_unreachable();
+  BlockHeader& header = *to_pointer<BlockHeader>(block - kBlockHeaderSize);
+  const BlockOrigin origin = header.origin;
+  if (origin.replaced_block != 0 || kLibcHeaps.get_range().contains(block)) {
+    return release_block(block, header, descriptor);
+  }
+  store_fields(header.descriptor, descriptor);
+  release_program_block(current_thread_id, block, descriptor, origin);
 }
 
 void note_bulk_site(uint32_t site) {

@@ -65,12 +65,18 @@ struct Placement {
   BlockOrigin origin;
 };
 
-// The caller writes the header. `site` is below 2^kSiteBitCount.
-Placement place_block(BlockDescriptor descriptor, uint32_t site);
+// The caller writes the header. `site` is below 2^kSiteBitCount, and `temporary` is the result of
+// heddle_pop_temporary_block.
+Placement place_block(BlockDescriptor descriptor, uint32_t site, uint64_t temporary);
+// As place_block if that takes a block of the pool without a deviation. Otherwise it returns 0 and
+// changes nothing. `size_class` is at most that of kMaxSmallBlockSize.
+uint64_t try_place_small_block(uint32_t size_class, uint32_t site, uint64_t temporary);
 // libc's blocks are apart from the program's. `descriptor` must be below kHugePageBlockSize.
 Placement place_libc_block(BlockDescriptor descriptor);
 // `descriptor` is that of the freed block, and replaces the one in its `header`.
 void release_block(uint64_t block, BlockHeader& header, BlockDescriptor descriptor);
+// The same for a block without padding, of at most kMaxSmallBlockSize.
+void release_small_block(uint64_t block, BlockDescriptor descriptor);
 void note_bulk_site(uint32_t site);
 
 struct mallinfo2 collect_heap_statistics();

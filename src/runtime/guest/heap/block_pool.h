@@ -30,8 +30,11 @@ class BlockPool {
   // is in a table of its pool, so that a free writes to no page of the block, which would then have
   // to be saved and restored.
   [[gnu::always_inline]] static uint64_t locate_header(uint64_t address) {
-    const bool is_in_table_pool = address % kHeaps.slot_size >= kFirstTableOffset;
-    return is_in_table_pool ? locate_table_header(address) : address - kBlockHeaderSize;
+    return may_have_table_header(address) ? locate_table_header(address)
+                                          : address - kBlockHeaderSize;
+  }
+  static bool may_have_table_header(uint64_t address) {
+    return address % kHeaps.slot_size >= kFirstTableOffset;
   }
   uint64_t locate_slot_header(uint64_t slot) const {
     return slot_size_ > kPageSize

@@ -63,9 +63,6 @@ void request_plain_step(OperationKind operation, const void* address, uint8_t wo
       to_address(address), 0, 0);
 }
 
-// The frame of a HEDDLE_STEPPED_ACCESS function must stay on the stack during its last call.
-[[gnu::always_inline]] inline void prevent_tail_call() { asm volatile(""); }
-
 HEDDLE_STEPPED_ACCESS void heddle_step_word(void* address, OperationKind operation, uint8_t size,
                                             WordCallback check) {
   request_plain_step(operation, address, size);

@@ -117,6 +117,11 @@ void Assembler::emit_crc32(Register destination, Register source) {
               0xf1, static_cast<uint8_t>(0xc0 | destination % 8 << 3 | source % 8)});
 }
 
+void Assembler::emit_bit_test(Register bits, Register index) {
+  emit_integer(kRexWide | index / 8 << 2 | bits / 8, 1);
+  emit_bytes({0x0f, 0xa3, static_cast<uint8_t>(0xc0 | index % 8 << 3 | bits % 8)});
+}
+
 void Assembler::emit_negate(Register destination) {
   emit_integer(kRexWide | destination / 8, 1);
   emit_bytes({0xf7, static_cast<uint8_t>(0xd8 + destination % 8)});
@@ -127,9 +132,9 @@ void Assembler::emit_clear(Register destination) {
   emit_bytes({0x31, static_cast<uint8_t>(0xc0 | destination % 8 * 9)});
 }
 
-void Assembler::emit_vector_clearing() {
-  emit_bytes({0xc5, 0xf8, 0x77});  // vzeroupper
-  for (uint8_t index = 0; index < 16; ++index) {
+void Assembler::emit_vector_clearing(uint32_t count) {
+  if (count != 0) emit_bytes({0xc5, 0xf8, 0x77});  // vzeroupper
+  for (uint32_t index = 0; index < count; ++index) {
     if (index >= 8) emit_bytes({kRex | 5});
     emit_bytes({0x0f, 0x57, static_cast<uint8_t>(0xc0 | index % 8 * 9)});  // xorps
   }

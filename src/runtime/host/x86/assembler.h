@@ -79,13 +79,14 @@ class Assembler {
   void emit_conditional_move(uint8_t condition, Register destination, Register source);
   void emit_store_condition(uint8_t condition, const Memory& destination);
   void emit_crc32(Register destination, Register source);
-  // Clears ymm0 to ymm15.
-  void emit_vector_clearing();
+  // Clears the first `count` vector registers, and unless that is 0 the upper halves of all 16.
+  void emit_vector_clearing(uint32_t count);
 
   // These change the flags.
   void emit_add(Register destination, const Memory& source);
   void emit_or(const Memory& destination, Register source, uint32_t size);
   void emit_or(Register destination, const Memory& source);
+  void emit_bit_test(Register bits, Register index);
   void emit_negate(Register destination);
   void emit_clear(Register destination);
   void emit_and(Register destination, const Memory& source, uint32_t size);

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "runtime/host/support/hash.h"
@@ -115,6 +116,16 @@ class CodeCache {
     return Memory::at(address);
   }
 
+  // As add_constants, for a table that many fragments use.
+  Memory add_shared_constants(std::span<const uint64_t> values) {
+    const auto [entry, is_new] = table_addresses_.try_emplace({values.begin(), values.end()});
+    if (is_new) {
+      constants_.align_with_nops(kLineSize);
+      entry->second = add_constants(values);
+    }
+    return entry->second;
+  }
+
   template <typename Counter = int32_t>
   Counter& add_counter(std::type_identity_t<Counter> value) {
     counters_.align_with_nops(sizeof value);
@@ -168,6 +179,7 @@ class CodeCache {
   Assembler counters_{{get_part(15).begin, get_part(15).begin + kCounterBytes}};
   Assembler constants_{{get_part(15).begin + kCounterBytes, get_part(15).end}};
   tsl::robin_map<uint64_t, uint64_t, AddressHash> constant_addresses_;
+  std::map<std::vector<uint64_t>, Memory> table_addresses_;
 };
 
 }  // namespace heddle::runtime

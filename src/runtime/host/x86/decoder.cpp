@@ -204,8 +204,8 @@ bool has_only_integer_state(const DecodedInstruction& decoded) {
            (operand.type == ZYDIS_OPERAND_TYPE_REGISTER &&
             operand.reg.value == ZYDIS_REGISTER_RFLAGS);
   };
-  return decoded.is_one_of(
-             {ZYDIS_MNEMONIC_LEA, ZYDIS_MNEMONIC_NOP, ZYDIS_MNEMONIC_BT, ZYDIS_MNEMONIC_BTS}) ||
+  return decoded.is_one_of({ZYDIS_MNEMONIC_LEA, ZYDIS_MNEMONIC_NOP, ZYDIS_MNEMONIC_ENDBR64,
+                            ZYDIS_MNEMONIC_BT, ZYDIS_MNEMONIC_BTS}) ||
          (std::ranges::count(kCategories, decoded.meta.category) != 0 &&
           std::ranges::all_of(decoded.get_operands(), is_general));
 }

@@ -3,8 +3,8 @@
 #include <bit>
 
 #include "runtime/host/machine/native/virtual_cpu.h"
+#include "runtime/host/x86/helper_emitter.h"
 #include "runtime/host/x86/mark_emitter.h"
-#include "runtime/host/x86/scope_emitter.h"
 #include "runtime/host/x86/search_emitter.h"
 
 namespace heddle::runtime {
@@ -77,21 +77,16 @@ class FragmentEmitter {
                              block.refunded_access_count, 8);
       });
     }
-    uint64_t rax_value = 0;  // If it is a known address.
+    KnownRegisters known{has_clear_vectors};
     for (const GuestOperation& operation : block.operations) {
       if (operation.instruction.flow == Flow::kCallback) emit_callback_exits(operation);
       emit_mark_groups(cache_, area_, operation.mark_groups, operation.free_state);
       const Instruction& instruction = operation.instruction;
       if (instruction.flow != Flow::kHelper || &area_ != &cache_.optimized ||
-          !emit_scope_helper(cache_, rax_value, get_later_free_state(block, operation),
-                             has_clear_vectors)) {
+          !emit_inline_helper(cache_, known, get_later_free_state(block, operation))) {
         emit_instruction(operation);
       }
-      has_clear_vectors = keeps_vectors_clear(instruction, has_clear_vectors);
-      if ((instruction.changes & to_state(kRax)) != 0) {
-        const bool is_constant = instruction.value_operation == ValueOperation::kLoadAddress;
-        rax_value = is_constant ? instruction.relative_address : 0;
-      }
+      known.apply_instruction(instruction);
     }
     if (block.successors.empty()) return;
     BlockIndex next = block.successors[0];

@@ -1,8 +1,10 @@
 #include "runtime/host/x86/guest_code.h"
 
 #include <algorithm>
+#include <string_view>
 
 #include "runtime/host/machine/native/watchdog.h"
+#include "runtime/host/support/unwinder.h"
 #include "runtime/host/x86/decoder.h"
 
 namespace heddle::runtime {
@@ -40,6 +42,10 @@ const AccessCallback* guess_range_callback(const Instruction& call) {
   }
   return nullptr;
 }
+
+// The macro helper_call of abi/callbacks.S starts with `bt $46, %rsp` and a short `jnc`, which only
+// the host takes.
+constexpr std::string_view kHostStackTest = "\x48\x0f\xba\xe4\x2e\x73";
 
 }  // namespace
 
@@ -80,6 +86,11 @@ Instruction GuestCode::classify_instruction(uint64_t address) {
             .uses = kHelperUses,
             .kills = kHelperKills,
             .changes = kHelperKills | kHelperUses};
+  }
+  if (is_runtime_code(address) &&
+      std::string_view(to_pointer<char>(address), kHostStackTest.size()) == kHostStackTest) {
+    const uint64_t next = address + kHostStackTest.size() + 1;
+    return {.address = address, .next = next, .target = next, .flow = Flow::kJump};
   }
   if (address == to_address(heddle_leave_guest)) {
     return {.address = address,

@@ -48,7 +48,7 @@ class GroupEmitter {
     if (!words_.empty()) {
       const uint64_t test_begin = main_.get_address();
       emit_tests();
-      add_shadow_test({test_begin, main_.get_address()});
+      add_shadow_test({test_begin, main_.get_address()}, main_.get_address());
       emit_updates();
       side_.emit_jump(main_.get_address());
     }

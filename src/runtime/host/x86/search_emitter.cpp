@@ -168,7 +168,7 @@ void emit_probe(CodeCache& cache, const MemoryOperand& operand, Register tempora
   }
   emit_thread_area_test(main, temporary, operand.memory);
   const uint64_t end = main.emit_branch(kZero, side.get_address());
-  add_shadow_test({begin, end});
+  add_shadow_test({begin, end}, end);
   side.emit_store_immediate(to_memory(get_search_state().is_rejected), 1, 1);
   side.emit_jump(end);
 }

@@ -1,16 +1,21 @@
 // The helpers of abi/heap_block.h. To the race filter, a red zone is freed memory.
 
+#include <cstring>
 #include <utility>
 #include <vector>
 
 #include "runtime/abi/heap_block.h"
 #include "runtime/host/machine/native/helpers.h"
-#include "runtime/host/shadow/range_marks.h"
+#include "runtime/host/shadow/block_marks.h"
 
 namespace heddle::runtime {
 namespace {
 
 constexpr uint64_t kMaxInnerRedZoneSize = 256;
+// Each end of a new block gets a pattern of this size, so that an uninitialized lock is invalid.
+// The middle of a large block stays untouched, and so costs no memory.
+constexpr uint64_t kMaxPatternSize = kLargeBlockSize / 2;
+constexpr uint8_t kPatternMarks = kTouched | kWritten;
 
 AddressRange get_left_red_zone(uint64_t pointer) { return {pointer - kBlockHeaderSize, pointer}; }
 
@@ -23,6 +28,13 @@ AddressRange get_inner_red_zone(uint64_t pointer, BlockDescriptor descriptor, ui
 void mark_red_zone(AddressRange range) { track_range(range, kRedZoneMarks, AccessKind::kRedZone); }
 void mark_allocated(AddressRange range) { track_range(range, kAllocated, AccessKind::kAllocate); }
 void mark_freed(AddressRange range) { track_range(range, kFreed, AccessKind::kFree); }
+
+void fill_with_pattern(AddressRange range) {
+  if (monitor_marking != MonitorMarking::kExclusive) {
+    mark_guest_range(range.begin, range.size(), kPatternMarks);
+  }
+  std::memset(to_pointer(range.begin), kUninitializedByte, range.size());
+}
 
 uint64_t get_class_bit(BlockDescriptor descriptor) {
   return uint64_t{1} << std::min<uint64_t>(descriptor.size_class, 63);
@@ -52,23 +64,26 @@ SiteCounter site_counter;
 class FreedBlockStacks {
  public:
   void start_segment() {
-    for_each_bit(std::exchange(used_classes_, 0), [&](uint64_t index) { stacks_[index].clear(); });
+    for_each_bit(std::exchange(get_control_block().stacked_block_classes, 0),
+                 [&](uint64_t index) { stacks_[index].clear(); });
   }
   // `block` is 0 if an earlier segment has allocated it.
   void push_block(uint64_t size_class, uint64_t block) {
     if (block == 0 && stacks_[size_class].empty()) return;
-    used_classes_ |= uint64_t{1} << size_class;
+    get_control_block().stacked_block_classes |= uint64_t{1} << size_class;
     stacks_[size_class].push_back(block);
   }
   uint64_t pop_block(uint64_t size_class) {
     if (size_class >= stacks_.size() || stacks_[size_class].empty()) return 0;
     const uint64_t block = stacks_[size_class].back();
     stacks_[size_class].pop_back();
+    if (stacks_[size_class].empty()) {
+      get_control_block().stacked_block_classes &= ~(uint64_t{1} << size_class);
+    }
     return block;
   }
 
  private:
-  uint64_t used_classes_ = 0;
   // The free of a large block ends its segment.
   std::array<std::vector<uint64_t>, get_size_class(kLargeBlockSize)> stacks_;
   static_assert(get_size_class(kLargeBlockSize) <= 64);
@@ -104,15 +119,9 @@ uint64_t count_allocation(BlockDescriptor descriptor, uint32_t site) {
   return is_bulk && !is_segment_divisible() ? 1 : 0;
 }
 
-}  // namespace
-
-// The results have 64 defined bits because the guest sees the whole register.
-extern "C" {
-
-uint64_t heddle_on_mark_new_block(uint64_t pointer, BlockDescriptor descriptor,
-                                  AllocatedBlock allocated) {
+[[gnu::noinline]] void mark_any_new_block(uint64_t pointer, BlockDescriptor descriptor,
+                                          AllocatedBlock allocated) {
   const uint64_t block = allocated.block;
-  const uint64_t result = count_allocation(descriptor, allocated.site);
   const uint64_t block_end = block + descriptor.get_block_size();
   const AddressRange inner = get_inner_red_zone(pointer, descriptor, block);
   // An allocation is a write. For a large block, Service::kAllocatePages reports it.
@@ -126,17 +135,59 @@ uint64_t heddle_on_mark_new_block(uint64_t pointer, BlockDescriptor descriptor,
   if (inner.end != block_end) mark_red_zone(inner);
   mark_red_zone({inner.end == block_end ? inner.begin : block_end,
                  block_end + descriptor.get_gap_size() + kBlockHeaderSize});
+  if (!allocated.needs_pattern) return;
+  const uint64_t end = pointer + align_up(descriptor.size, kBlockMarkAlignment);
+  const uint64_t first_end = std::min(end, pointer + kMaxPatternSize);
+  fill_with_pattern({pointer, first_end});
+  fill_with_pattern({std::max(first_end, end - kMaxPatternSize), end});
+}
+
+[[gnu::noinline]] void mark_any_reused_block(uint64_t pointer, BlockDescriptor descriptor,
+                                             uint64_t block) {
+  if (!descriptor.is_large()) mark_allocated({block, block + descriptor.get_block_size()});
+  if (descriptor.is_padded) mark_red_zone(get_left_red_zone(pointer));
+  mark_red_zone(get_inner_red_zone(pointer, descriptor, block));
+}
+
+// Whether try_mark_block may set the marks of the block.
+bool permits_block_marks(BlockDescriptor descriptor) {
+  return !descriptor.is_padded && monitor_marking != MonitorMarking::kExclusive;
+}
+
+}  // namespace
+
+// The results have 64 defined bits because the guest sees the whole register.
+extern "C" {
+
+uint64_t heddle_on_mark_new_block(uint64_t pointer, BlockDescriptor descriptor,
+                                  AllocatedBlock allocated) {
+  const uint64_t result = count_allocation(descriptor, allocated.site);
+  const uint64_t end =
+      pointer + descriptor.get_block_size() + descriptor.get_gap_size() + kBlockHeaderSize;
+  if (permits_block_marks(descriptor) && allocated.needs_pattern &&
+      !is_first_block_of_region(pointer) &&
+      try_mark_block(
+          {{pointer, end}, descriptor.size, kAllocation, kDeallocation, kPatternMarks})) {
+    std::memset(to_pointer(pointer), kUninitializedByte,
+                align_up(descriptor.size, kBlockMarkAlignment));
+  } else {
+    mark_any_new_block(pointer, descriptor, allocated);
+  }
   return result;
 }
 
 uint64_t heddle_on_mark_reused_block(uint64_t pointer, BlockDescriptor descriptor,
                                      AllocatedBlock allocated) {
-  const uint64_t block = allocated.block;
   const uint64_t result = count_allocation(descriptor, allocated.site);
-  if (!descriptor.is_large()) mark_allocated({block, block + descriptor.get_block_size()});
-  if (descriptor.is_padded) mark_red_zone(get_left_red_zone(pointer));
-  mark_red_zone(get_inner_red_zone(pointer, descriptor, block));
-  count_accesses(std::min(descriptor.get_block_size(), kLargeBlockSize));
+  const uint64_t block_size = descriptor.get_block_size();
+  if (!permits_block_marks(descriptor) ||
+      !try_mark_block({{pointer, pointer + block_size},
+                       descriptor.size,
+                       kAllocation,
+                       {kCheckedAccess, kAllocated | kFreed}})) {
+    mark_any_reused_block(pointer, descriptor, allocated.block);
+  }
+  count_accesses(std::min(block_size, kLargeBlockSize));
   return result;
 }
 
@@ -157,7 +208,11 @@ uint64_t heddle_on_mark_freed_block(uint64_t pointer, BlockDescriptor descriptor
     if (descriptor.is_padded) mark_allocated(get_left_red_zone(pointer));
     mark_allocated(get_inner_red_zone(pointer, descriptor, block));
   } else {
-    mark_freed({pointer, pointer + descriptor.size});
+    const uint64_t end = pointer + align_up(descriptor.size, kBlockMarkAlignment);
+    if (!permits_block_marks(descriptor) ||
+        !try_mark_block({{pointer, end}, descriptor.size, kDeallocation, {}})) {
+      mark_freed({pointer, pointer + descriptor.size});
+    }
     count_accesses(descriptor.size);
     if (has_freed_block_stacks())
       freed_blocks.push_block(descriptor.size_class, is_new ? block : 0);

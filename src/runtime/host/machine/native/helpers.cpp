@@ -39,6 +39,22 @@ Context get_access_context(uint64_t function) {
   count_accesses(size);
 }
 
+// libc defines only the sign of memcmp. Wherever abi/inline_memcmp.S applies, the result is that
+// code's: the difference of the first unequal bytes.
+int64_t compare_bytes(const uint8_t* left, const uint8_t* right, uint64_t size) {
+  constexpr uint64_t kVectorSize = sizeof(__m256i);
+  if (size - 1 >= kVectorSize ||
+      std::max(to_address(left) % kPageSize, to_address(right) % kPageSize) >
+          kPageSize - kVectorSize) {
+    return std::memcmp(left, right, size);
+  }
+  const uint32_t equal_bytes = _mm256_movemask_epi8(
+      _mm256_cmpeq_epi8(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(left)),
+                        _mm256_loadu_si256(reinterpret_cast<const __m256i*>(right))));
+  const int index = std::countr_zero(~equal_bytes | 1U << (size - 1));
+  return left[index] - right[index];
+}
+
 // Only the last max_output_bytes are kept.
 void append_output(const char* data, uint64_t size) {
   const uint64_t limit = guest_configuration.settings.max_output_bytes;
@@ -107,7 +123,7 @@ int64_t heddle_on_memcmp(const void* left, const void* right, uint64_t size) {
   __builtin_prefetch(right);
   track_access(left, size, kCopyReadMarks, AccessKind::kRead, to_address(memcmp));
   track_access(right, size, kCopyReadMarks, AccessKind::kRead, to_address(memcmp));
-  return std::memcmp(left, right, size);
+  return compare_bytes(static_cast<const uint8_t*>(left), static_cast<const uint8_t*>(right), size);
 }
 
 // These return 0 because the guest sees the result register.

@@ -30,9 +30,11 @@ void track_any_range(AddressRange range, uint8_t marks, AccessKind kind, uint64_
   }
 }
 
-// Counts an access of `size` bytes toward max_step_accesses.
+// What an access of `size` bytes by a helper counts toward max_step_accesses.
+constexpr int64_t get_access_count(uint64_t size) { return static_cast<int64_t>(8 + size / 16); }
+
 inline void count_accesses(uint64_t size) {
-  if ((get_control_block().access_budget -= static_cast<int64_t>(8 + size / 16)) < 0 &&
+  if ((get_control_block().access_budget -= get_access_count(size)) < 0 &&
       get_total_access_budget() < 0 && !fork_cycle_probe()) {
     heddle_on_access_limit(get_helper_caller().rip);
   }

@@ -7,22 +7,27 @@
 namespace heddle::runtime {
 namespace {
 
-std::vector<AddressRange>* shadow_tests = nullptr;
+struct ShadowTest {
+  AddressRange code;
+  uint64_t continuation;
+};
+
+std::vector<ShadowTest>* shadow_tests = nullptr;
 bool has_skipped_test = false;
 
 }  // namespace
 
-void add_shadow_test(AddressRange code) {
-  if (shadow_tests == nullptr) shadow_tests = new std::vector<AddressRange>;
-  shadow_tests->push_back(code);
+void add_shadow_test(AddressRange code, uint64_t continuation) {
+  if (shadow_tests == nullptr) shadow_tests = new std::vector<ShadowTest>;
+  shadow_tests->push_back({code, continuation});
 }
 
 bool skip_shadow_test(uint64_t& instruction) {
   if (shadow_tests == nullptr || !kCodeCache.contains(instruction)) return false;
   const auto test = std::ranges::find_if(
-      *shadow_tests, [&](const AddressRange& code) { return code.contains(instruction); });
+      *shadow_tests, [&](const ShadowTest& test) { return test.code.contains(instruction); });
   if (test == shadow_tests->end()) return false;
-  instruction = test->end;
+  instruction = test->continuation;
   return has_skipped_test = true;
 }
 

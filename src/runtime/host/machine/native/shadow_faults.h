@@ -6,10 +6,10 @@
 
 namespace heddle::runtime {
 
-// After a fault in `code`, execution continues at its end.
-void add_shadow_test(AddressRange code);
+// After a fault in `code`, execution continues at `continuation`.
+void add_shadow_test(AddressRange code, uint64_t continuation);
 
-// Moves the `instruction` of a fault past its test. Returns false if it is not in one.
+// Moves the `instruction` of a fault to its continuation. Returns false if it is not in one.
 bool skip_shadow_test(uint64_t& instruction);
 
 // Returns whether a test was skipped since the last call.
