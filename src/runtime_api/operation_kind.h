@@ -45,6 +45,7 @@ enum class OperationKind : uint8_t {
   kFileOperation,
   kTimerEvent,  // Only in a Step: a timer of the kernel model expires, or its setting has changed.
   kWakeupChoice,
+  kFork,  // Only in a Step: a kThreadCreate that creates a process.
 };
 
 inline const char* get_operation_name(OperationKind kind) {
@@ -84,8 +85,9 @@ inline const char* get_operation_name(OperationKind kind) {
                                         "cancel",
                                         "file_operation",
                                         "timer_event",
-                                        "wakeup_choice"};
-  static_assert(kNames.size() == static_cast<size_t>(OperationKind::kWakeupChoice) + 1);
+                                        "wakeup_choice",
+                                        "fork"};
+  static_assert(kNames.size() == static_cast<size_t>(OperationKind::kFork) + 1);
   const auto index = static_cast<size_t>(kind);
   return index < kNames.size() ? kNames[index] : "unknown";
 }

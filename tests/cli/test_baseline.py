@@ -118,7 +118,7 @@ def test_fail_on_new_accepts_only_the_bugs_of_the_baseline(client, explore_state
     client.run_command("wait", known_run.run_id, exit_codes=(1,))
     client.run_command("wait", "--fail-on=new", known_run.run_id, exit_codes=(0,))
     assert explore_statements("++first;\n++second;", *options).exit_code == 1
-    blocking_statement = "++first;\nif (first == 2) { int fork(void); fork(); }"
+    blocking_statement = "++first;\nif (first == 2) { int inotify_init(void); inotify_init(); }"
     assert explore_statements(blocking_statement, *options).exit_code == 3
     client.run_command("wait", "--fail-on=old", known_run.run_id, exit_codes=(2,))
 

@@ -6,9 +6,11 @@ from support.compiler import compile_text
 from support.executors import compare_executors
 
 
-@pytest.mark.parametrize("statement", ["fork();", "for (;;) ++count;"], ids=["refusal", "limit"])
+@pytest.mark.parametrize(
+    "statement", ["inotify_init();", "for (;;) ++count;"], ids=["refusal", "limit"]
+)
 def test_blocked_cause_names_an_earlier_race(client, tmp_path, statement):
-    binary = compile_text(f"""#include <unistd.h>
+    binary = compile_text(f"""#include <sys/inotify.h>
         #include "test_threads.h"
         int value;
         atomic_int count;
@@ -29,9 +31,9 @@ def test_blocked_cause_names_an_earlier_race(client, tmp_path, statement):
 
 @pytest.mark.xfail(reason="a blocked record stores a cause instead of findings")
 def test_race_before_a_refused_call_is_a_bug(client):
-    binary = compile_text("""#include <unistd.h>
+    binary = compile_text("""#include <sys/inotify.h>
         #include "test_threads.h"
         int value;
         static void increment_value(void) { ++value; }
-        int main(void) { RUN_THREADS(increment_value, increment_value); fork(); }""")
+        int main(void) { RUN_THREADS(increment_value, increment_value); inotify_init(); }""")
     assert client.explore_program(binary).exit_code == 1

@@ -117,7 +117,7 @@ def test_diff_names_a_sampling_run(client, lost_update_program):
 
 
 def test_blocked_samples_do_not_look_clean(browser, client, tmp_path):
-    binary = compile_text("#include <unistd.h>\nint main(void) { fork(); }")
+    binary = compile_text("#include <sys/inotify.h>\nint main(void) { inotify_init(); }")
     run = client.read_report("sample", "--count=3", "--", binary)
     text = client.run_command("report", run.run_id).stdout
     assert text.count("0 random schedules, no bugs, 3 blocked") == 2

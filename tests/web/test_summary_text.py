@@ -43,10 +43,10 @@ def test_stopped_run_can_go_on_although_its_incomplete_program_is_also_blocked()
     assert "Go deeper, keeping all results: heddle resume" in format_report("text", "incomplete")
 
 
-SOURCE = """#include <unistd.h>
+SOURCE = """#include <sys/inotify.h>
 #include "test_threads.h"
 int main(int count, char** arguments) {
-  if (*arguments[1] == 'f') fork();
+  if (*arguments[1] == 'f') inotify_init();
   assert(*arguments[1] != 'a');
 }"""
 

@@ -35,6 +35,7 @@ std::string describe_number(uint64_t value, Symbolizer& symbolizer) {
 
 std::string describe_step_object(const runtime_api::Step& step, Symbolizer& symbolizer) {
   const bool names_thread = step.operation == OperationKind::kThreadCreate ||
+                            step.operation == OperationKind::kFork ||
                             step.operation == OperationKind::kThreadJoin ||
                             step.operation == OperationKind::kThreadCancel ||
                             step.operation == OperationKind::kWakeupChoice;
@@ -45,7 +46,7 @@ std::string describe_step_object(const runtime_api::Step& step, Symbolizer& symb
 // `high_words` is null unless the step is an atomic operation on 16 bytes.
 std::string describe_step_value(const runtime_api::Step& step,
                                 const runtime_api::HighWords* high_words, Symbolizer& symbolizer) {
-  if (step.operation == OperationKind::kThreadCreate ||
+  if (step.operation == OperationKind::kThreadCreate || step.operation == OperationKind::kFork ||
       step.operation == OperationKind::kThreadStart)
     return "";
   if (step.memory_order == runtime_api::kPlainRangeOrder ||

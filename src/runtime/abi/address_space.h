@@ -74,6 +74,9 @@ inline constexpr ThreadRegion kAnonymousMappings{0x5800'0000'0000, 16 * kGibibyt
 // Never mapped; see host/model/page_aliases.h.
 inline constexpr AddressRange kSpareCanonicalAddresses{kHugePageHeaps.get_range().end,
                                                        0x7a00'0000'0000};
+// Never mapped either; see host/detect/canonical_pages.h.
+inline constexpr AddressRange kInheritedCanonicalAddresses{kSpareCanonicalAddresses.end,
+                                                           0x7e00'0000'0000};
 
 // Spreads the threads' most used pages over the sets of the TLB and the caches.
 constexpr uint64_t get_thread_offset(ThreadId thread) { return thread % 64 * 3 * kPageSize; }

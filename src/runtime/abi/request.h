@@ -4,11 +4,13 @@
 #include <cstdint>
 
 #include "runtime_api/operation_kind.h"
+#include "search/schedule/thread_set.h"
 
 namespace heddle::runtime {
 
 using runtime_api::OperationKind;
 using Word = unsigned __int128;
+using ProcessId = ThreadId;  // The number of the process's first thread.
 
 // Requests that are not visible operations. The host answers them within the current step.
 enum class Service : uint8_t {
@@ -70,6 +72,18 @@ enum class Service : uint8_t {
   kReadCpuCount,         // Returns cpu_count.
   kHasFailedSpuriously,  // Returns whether the step's weak compare-exchange has.
   kSystemCall,           // `object` points to a SystemCall.
+  // The next kCopyProcess copies the `value` bytes at `object`. If `operand` is 1, it shares them
+  // instead, whatever other requests say.
+  kInheritPages,
+  // Gives the new process `value` a copy of the private memory. Its thread starts by returning
+  // `value` from this request, which returns 0 to the parent.
+  kCopyProcess,
+  // Returns whether the test expects the death of a child that this call stack forks.
+  kIsDeathExpected,
+  kFindInheritance,  // Returns the Inheritance of the `value` bytes at `object`.
+  // Ends the threads of the process `value`, apart from the caller, which acquires their clocks.
+  kEndProcess,
+  kLeaveProcess,  // Ends the caller, whose process has ended.
 
   // These end the schedule.
   kAssertion,    // `object` is the expression, `value` the file and `operand` the line.
@@ -79,6 +93,9 @@ enum class Service : uint8_t {
   kNeedsReplay,  // `object` names what the memoizing executor cannot do.
   kEndByFault,   // The `value` bytes at `object` are a CrashState::image, and `operand` its count.
 };
+
+// How some memory is used by several running processes.
+enum class Inheritance : uint8_t { kNone, kCopied, kShared };
 
 enum class PageProtection : uint8_t {
   kReadWrite,
@@ -126,7 +143,10 @@ enum class Interruption : uint8_t {
 enum class ThreadRole : uint8_t {
   kProgram,
   kKernelWorker,
-  kKernelTimer,  // It runs as soon as it is enabled, and no stall passes its deadline.
+  kKernelTimer,  // It runs as soon as it is enabled, and no stall passes its deadline. It belongs
+                 // to
+  // process 0.
+  kProcess,  // The first thread of a new process.
 };
 
 enum class WaitMode : uint8_t {

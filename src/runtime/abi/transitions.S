@@ -148,8 +148,12 @@ internal heddle_start_host
   .cfi_startproc
   .cfi_undefined rip
   nop  // Unwinders look up the address before a context's rip.
+internal heddle_failure_entry
+  lea heddle_end_failed_process(%rip), %rdi
+  jmp 1f
 internal heddle_thread_entry
   lea heddle_run_thread(%rip), %rdi
+1:
   mov %rsp, %rsi
 internal heddle_switch_stack
   mov %rsi, %rsp

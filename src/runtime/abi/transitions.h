@@ -21,10 +21,22 @@ struct Context {
   uint32_t mxcsr = 0x1f80;
   uint16_t x87_control = 0x37f;
   // The joined thread whose descriptor and TLS this thread reuses, or 0. It selects the %fs base.
-  uint16_t tls_source_thread = 0;
+  uint8_t tls_source_thread = 0;
+  // The first thread of a forked process has the stack and TLS of the thread that has forked it.
+  // This is 1 + the number of that thread area, or 0 in any other thread.
+  uint8_t inherited_area = 0;
 
   bool operator==(const Context&) const = default;
 };
+
+// Returns the number of the thread area in which `thread` runs. `context` is one of its contexts.
+constexpr ThreadId get_thread_area(ThreadId thread, const Context& context) {
+  return context.inherited_area != 0 ? context.inherited_area - 1U : thread;
+}
+
+constexpr AddressRange get_stack_range(ThreadId thread, const Context& context) {
+  return get_stack_range(get_thread_area(thread, context));
+}
 
 // See host/machine/native/segment_parts.h.
 struct SegmentPartState {
@@ -108,12 +120,12 @@ void heddle_write_output(const void* address, size_t size);
 
 // Labels that the translator and the signal handlers refer to.
 extern const char heddle_leave_guest[], heddle_end_part[], heddle_begin_part[],
-    heddle_thread_entry[], heddle_system_call_entry[], heddle_rdtsc_entry[], heddle_rdtscp_entry[],
-    heddle_helper_entry[], heddle_helper_return[], heddle_run_helper[], heddle_run_touch_page[],
-    heddle_run_translator_exit[], heddle_run_avx_translator_exit[], heddle_copy_instruction[],
-    heddle_copy_failure[], heddle_signal_return[], heddle_exempt_begin[], heddle_exempt_end[],
-    heddle_callbacks_begin[], heddle_callback_return[], heddle_read_range_callback[],
-    heddle_write_range_callback[];
+    heddle_thread_entry[], heddle_failure_entry[], heddle_system_call_entry[], heddle_rdtsc_entry[],
+    heddle_rdtscp_entry[], heddle_helper_entry[], heddle_helper_return[], heddle_run_helper[],
+    heddle_run_touch_page[], heddle_run_translator_exit[], heddle_run_avx_translator_exit[],
+    heddle_copy_instruction[], heddle_copy_failure[], heddle_signal_return[], heddle_exempt_begin[],
+    heddle_exempt_end[], heddle_callbacks_begin[], heddle_callback_return[],
+    heddle_read_range_callback[], heddle_write_range_callback[];
 // Those for reads, then those for writes, by ascending size.
 extern const AccessCallback heddle_access_callbacks[2 * HEDDLE_MAX_CALLBACK_SIZE];
 // The marks that they set, as a word for each of 2 kinds and 4 widths. Unused bytes are 0.

@@ -8,6 +8,7 @@
 #include "runtime/guest/libc/glibc_internals.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/libcxx/libcxx_wrapper.h"
+#include "runtime/guest/process_variables.h"
 #include "runtime/host/support/modules.h"
 #include "runtime/host/support/program_objects.h"
 #include "runtime/host/support/system.h"
@@ -35,6 +36,7 @@ bool has_tls_segment(const ProgramObject& object) {
 
 constinit GuestConfiguration guest_configuration{};
 constinit GuestProcess guest_process{};
+HEDDLE_PROCESS_VARIABLE(guest_process);
 constinit thread_local ThreadId current_thread_id = 0;
 
 void resolve_libc_functions() {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <pthread.h>
+#include <sys/single_threaded.h>
 
 #include <array>
 #include <climits>
@@ -11,7 +12,7 @@
 
 #include "runtime/abi/transitions.h"
 #include "runtime/guest/heap/heap_state.h"
-#include "runtime/guest/kernel/signal_state.h"
+
 #include "runtime/guest/sanitizer/output_observer.h"
 #include "runtime/guest/sync/thread_state.h"
 #include "search/schedule/settings.h"
@@ -25,6 +26,7 @@
 
 namespace heddle::runtime {
 
+// The ID of main and of its process. Any other thread or process adds its number.
 inline constexpr int kVirtualProcessId = 1000;
 
 struct ThreadExitAction;
@@ -45,7 +47,7 @@ struct GuestThread {
   void* argument;
   void* result;
   uint64_t random_counter;
-  ThreadSignals signals;
+
   std::array<char, 16> name;
   StackAttributes stack;
   ThreadOutput output;
@@ -101,7 +103,7 @@ static_assert(offsetof(GuestConfiguration, libc_range) == HEDDLE_LIBC_RANGE_OFFS
 
 struct alignas(kPageSize) GuestProcess {
   std::array<bool, 3> is_stream_redirected;
-  std::array<SignalAction, 64> signal_actions;
+
   ProcessHeap heap;
   std::array<ThreadKey, PTHREAD_KEYS_MAX> keys;
   void (*make_future_ready)(ThreadExitAction*);
@@ -109,6 +111,8 @@ struct alignas(kPageSize) GuestProcess {
   StartArguments start;
   ProcessOutput output;
   bool has_reused_thread_number;
+  bool has_forked;             // The process is a child, or has had one.
+  const char* fork_refusal;    // Set once the process uses something that the model of fork lacks.
   bool has_checked_leaks;      // By __lsan_do_leak_check, which replaces the check at exit.
   ThreadId last_sized_thread;  // The highest thread with a requested_stack_size, or 0.
   uint8_t last_cpu_number;     // 1 + the last result of sched_getcpu in any thread, or 0.
@@ -127,10 +131,18 @@ inline GuestThread& get_guest_thread(ThreadId thread = current_thread_id) {
   return *to_pointer<GuestThread>(get_thread_pointer(thread) + kPageSize);
 }
 
-// Returns the %fs base of `thread`, which is also its pthread_t.
-inline uint64_t get_descriptor_address(ThreadId thread, ThreadId tls_source_thread) {
-  if (thread == 0) return guest_configuration.main_thread;
-  return get_thread_pointer(tls_source_thread != 0 ? tls_source_thread : thread);
+// As get_thread_area.
+inline ThreadId get_thread_area(const GuestThread& thread) {
+  return thread.id - thread.descriptor.area_distance;
+}
+
+// Whether no other thread has existed in this process, or in any other.
+inline bool is_only_thread() { return __libc_single_threaded != 0 && !guest_process.has_forked; }
+
+// Returns the %fs base of the thread in `area`, which is also its pthread_t.
+inline uint64_t get_descriptor_address(ThreadId area, ThreadId tls_source_thread) {
+  if (area == 0) return guest_configuration.main_thread;
+  return get_thread_pointer(tls_source_thread != 0 ? tls_source_thread : area);
 }
 
 inline bool is_in_system_library(uint64_t address) {

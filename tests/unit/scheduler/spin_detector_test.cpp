@@ -23,6 +23,7 @@ class MemoryOnlyMachine final : public Machine {
   bool write_word(const WordWrite& /*write*/) override { return false; }
   void load_memory(AddressRange /*range*/) override {}
   void prepare_thread(ThreadId /*thread*/) override {}
+  SwitchableMemory& get_switchable_memory() override { std::abort(); }
 
   std::map<uint64_t, Word> words;
 };

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "runtime/guest/host_calls.h"
+#include "runtime/guest/kernel/core/kernel_process.h"
 #include "runtime/guest/kernel/core/scheduling.h"
 #include "runtime_api/messages.h"
 
@@ -333,6 +334,7 @@ void note_bulk_site(uint32_t site) {
 struct mallinfo2 collect_heap_statistics() {
   struct mallinfo2 statistics {};
   for (ThreadId thread = 0, count = count_threads(); thread < count; ++thread) {
+    if (!has_thread_memory(thread)) continue;
     const ThreadHeap& heap = get_guest_thread(thread).heap;
     statistics.arena += heap.unpooled_block_bytes + heap.libc_block_bytes;
     for (uint32_t size_class = 0; size_class < kSizeClassCount; ++size_class) {

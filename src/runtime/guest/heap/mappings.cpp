@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 
 #include "runtime/guest/host_calls.h"
+#include "runtime/guest/kernel/core/kernel_thread.h"
 
 namespace heddle::runtime {
 namespace {
@@ -100,12 +101,48 @@ void check_revoked_accesses(AddressRange range, int protection) {
 }
 
 void note_unmapped_pages(AddressRange range) {
-  if (__libc_single_threaded == 0 && kAnonymousMappings.get_range().contains(range.begin)) {
+  if (__libc_single_threaded == 0 && kAnonymousMappings.get_range().contains(range.begin) &&
+      find_inheritance(range) == Inheritance::kNone) {
     get_guest_thread().heap.unmapped_pages = guest_process.heap.unmapped_pages = range;
   }
 }
 
+Inheritance find_inheritance(AddressRange range) {
+  if (!guest_process.has_forked) return Inheritance::kNone;
+  return static_cast<Inheritance>(
+      call_service(Service::kFindInheritance, to_pointer(range.begin), range.size()));
+}
+
+std::optional<int64_t> emulate_inherited_memory_call(const SystemCall& call) {
+  if (!guest_process.has_forked) return std::nullopt;
+  if (call.number == SYS_brk && call.arguments[0] != 0)
+    refuse_feature("brk in a program that forks");
+  const bool changes_range = call.number == SYS_mprotect || call.number == SYS_mremap;
+  const AddressRange range =
+      changes_range ? AddressRange{call.arguments[0],
+                                   call.arguments[0] +
+                                       std::max(align_up(call.arguments[1], kPageSize), kPageSize)}
+                    : get_discarded_range(call);
+  const Inheritance inheritance =
+      is_valid_range(range) ? find_inheritance(range) : Inheritance::kNone;
+  if (inheritance == Inheritance::kNone) return std::nullopt;
+  const bool is_copied = inheritance == Inheritance::kCopied;
+  if (call.number == SYS_munmap) {
+    if (is_copied) call_service(Service::kFreePages, to_pointer(range.begin), range.size());
+    return 0;
+  }
+  if (call.number != SYS_madvise || static_cast<int>(call.arguments[2]) == MADV_REMOVE) {
+    refuse_feature("mprotect, mremap, mmap or MADV_REMOVE on memory that a fork has inherited");
+  }
+  if (!is_copied) return 0;
+  call_service(Service::kDiscardPages, to_pointer(range.begin), range.size());
+  if (static_cast<int>(call.arguments[2]) == MADV_DONTNEED)
+    clear_bytes(to_pointer(range.begin), range.size());
+  return 0;
+}
+
 std::optional<int64_t> emulate_mapping_call(const SystemCall& call) {
+  if (const std::optional<int64_t> result = emulate_inherited_memory_call(call)) return result;
   const AddressRange discarded = get_discarded_range(call);
   if (is_valid_range(discarded)) {
     call_service(Service::kDiscardPages, to_pointer(discarded.begin), discarded.size());
@@ -114,6 +151,8 @@ std::optional<int64_t> emulate_mapping_call(const SystemCall& call) {
   const auto advice = static_cast<uint32_t>(call.arguments[2]);
   const bool is_hint = advice <= MADV_WILLNEED || advice == MADV_FREE ||
                        (advice >= MADV_DONTFORK && advice <= MADV_POPULATE_WRITE);
+  if (call.number == SYS_madvise && (advice == MADV_DONTFORK || advice == MADV_WIPEONFORK))
+    guest_process.fork_refusal = "fork after MADV_DONTFORK or MADV_WIPEONFORK";
   if (call.number == SYS_madvise && is_hint) return 0;
   return std::nullopt;
 }

@@ -11,6 +11,12 @@ namespace heddle::runtime {
 // A call that discards pages is a write to them.
 std::optional<int64_t> emulate_mapping_call(const SystemCall& call);
 
+// Returns Inheritance::kNone while only one process runs.
+Inheritance find_inheritance(AddressRange range);
+// The real mappings of inherited memory must not change, since other processes use them too.
+// Returns nothing for a call on other memory.
+std::optional<int64_t> emulate_inherited_memory_call(const SystemCall& call);
+
 // Lets a later mmap reuse the addresses. Must follow the step of the munmap.
 void note_unmapped_pages(AddressRange range);
 

@@ -31,7 +31,7 @@ ThreadId get_cpu_clock_thread(clockid_t clock) {
   // The descriptor of main has its real ID.
   clockid_t main_clock = 0;
   pthread_getcpuclockid(guest_configuration.main_thread, &main_clock);
-  return clock == main_clock ? 0 : kernel_id - kVirtualProcessId;
+  return clock == main_clock && !guest_process.has_forked ? 0 : kernel_id - kVirtualProcessId;
 }
 
 int64_t get_start_time_ns(clockid_t clock) {

@@ -10,8 +10,10 @@
 #include <unistd.h>
 
 #include "runtime/guest/host_calls.h"
+#include "runtime/guest/kernel/core/kernel_process.h"
 #include "runtime/guest/kernel/core/scheduling.h"
 #include "runtime/guest/kernel/core/user_memory.h"
+#include "runtime/guest/process_variables.h"
 #include "runtime/host/support/hash.h"
 
 namespace heddle::runtime {
@@ -34,6 +36,7 @@ struct alignas(kPageSize) ResourceLimits {
 };
 
 constinit ResourceLimits resource_limits;
+HEDDLE_PROCESS_VARIABLE(resource_limits);
 
 int64_t exchange_resource_limit(uint32_t resource, uint64_t new_address, uint64_t old_address) {
   if (resource >= RLIM_NLIMITS) return -EINVAL;
@@ -86,9 +89,8 @@ int64_t get_process_times(uint64_t address) {
 // These options change nothing that a test can observe, since their getters are refused.
 int64_t control_process(int option) {
   constexpr int kSetMappingName = 0x53564d41;  // PR_SET_VMA, from Linux 5.17.
-  constexpr std::array kIgnoredOptions{PR_SET_PDEATHSIG, PR_SET_DUMPABLE,     PR_SET_TIMERSLACK,
-                                       PR_SET_PTRACER,   PR_SET_NO_NEW_PRIVS, PR_SET_THP_DISABLE,
-                                       kSetMappingName};
+  constexpr std::array kIgnoredOptions{PR_SET_DUMPABLE,     PR_SET_TIMERSLACK,  PR_SET_PTRACER,
+                                       PR_SET_NO_NEW_PRIVS, PR_SET_THP_DISABLE, kSetMappingName};
   if (std::ranges::count(kIgnoredOptions, option) != 0) return 0;
   refuse_feature(begin_message("prctl with option ").append_number(option));
 }
@@ -122,20 +124,14 @@ std::optional<int64_t> emulate_machine_query(const SystemCall& call) {
       return kVirtualUserId;
     case SYS_getgroups:
       return 0;
-    case SYS_getpgrp:
-      return kVirtualProcessId;
-    case SYS_getpgid:
-    case SYS_getsid: {
-      const auto process = static_cast<pid_t>(arguments[0]);
-      if (process != 0 && process != kVirtualProcessId)
-        refuse_feature("getpgid or getsid of another process");
-      return kVirtualProcessId;
-    }
     case SYS_getrlimit:
       return exchange_resource_limit(arguments[0], 0, arguments[1]);
     case SYS_setrlimit:
       return exchange_resource_limit(arguments[0], arguments[1], 0);
     case SYS_prlimit64:
+      if (arguments[0] != 0 && static_cast<int>(arguments[0]) != getpid() &&
+          guest_process.has_forked)
+        refuse_feature("prlimit of another process");
       return exchange_resource_limit(arguments[1], arguments[2], arguments[3]);
     case SYS_clock_getres:
       if (!is_valid_clock(static_cast<clockid_t>(arguments[0]))) return -EINVAL;
@@ -145,6 +141,13 @@ std::optional<int64_t> emulate_machine_query(const SystemCall& call) {
     case SYS_sched_get_priority_max:
       return get_priority_limit(static_cast<int>(arguments[0]), 99);
     case SYS_prctl:
+      if (static_cast<int>(arguments[0]) == PR_SET_PDEATHSIG) {
+        if (arguments[1] > kSignalCount) return -EINVAL;
+        // The parent's end may precede or follow this call.
+        if (get_current_process() != 0) begin_step(nullptr);
+        get_kernel_process().parent_death_signal = arguments[1];
+        return 0;
+      }
       return control_process(static_cast<int>(arguments[0]));
     // These affect only residency.
     case SYS_mlock:

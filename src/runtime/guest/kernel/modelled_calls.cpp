@@ -61,9 +61,10 @@ ssize_t run_direct_call(uint64_t number, uint32_t descriptor, const void* buffer
 
 void initialize_kernel_model(const runtime_api::InputTree& inputs) {
   for (const CallList& calls :
-       {kDescriptorCalls, kTransferCalls, kPipeCalls, kCounterCalls, kPollCalls, kEpollCalls,
-        kOpenCalls, kDirectoryCalls, kMetadataCalls, kMappingCalls, kConnectionCalls, kMessageCalls,
-        kOptionCalls, kSignalCalls, kAttributeCalls, kTimerCalls, kAsynchronousCalls, kRingCalls}) {
+       {kDescriptorCalls, kTransferCalls,     kPipeCalls,      kCounterCalls,  kPollCalls,
+        kEpollCalls,      kOpenCalls,         kDirectoryCalls, kMetadataCalls, kMappingCalls,
+        kConnectionCalls, kMessageCalls,      kOptionCalls,    kSignalCalls,   kAttributeCalls,
+        kTimerCalls,      kAsynchronousCalls, kRingCalls,      kProcessCalls,  kWaitCalls}) {
     for (const ModelledCall& call : calls) call_index.calls_by_number[call.number] = &call;
   }
   create_initial_files(inputs);
@@ -77,11 +78,11 @@ const ModelledCall* find_modelled_call(uint64_t number) {
 int64_t run_modelled_call(const SystemCall& call, bool is_direct_call) {
   const ModelledCall* model = find_modelled_call(call.number);
   if (model == nullptr) return kNotModelled;
-  KernelThread& thread = get_kernel_thread();
   const bool is_cancellable = is_direct_call || is_cancellation_point(call.number);
   const bool is_stream_write = !is_direct_call && call.number == SYS_write;
   int64_t result = 0;
   do {
+    KernelThread& thread = get_kernel_thread();  // A signal handler may have forked.
     thread.has_made_step = false;
     const bool is_modelled = begin_call(model->scope, call.arguments, is_stream_write);
     if (is_cancellable && get_guest_thread().cancellation.is_requested) pthread_testcancel();

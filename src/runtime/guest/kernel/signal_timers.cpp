@@ -22,6 +22,7 @@ constexpr int kNotifyInNewThread = 0x4000;
 struct SignalTimer : IntervalTimer {
   bool has_pending_signal() const { return is_signal_pending(pending_set, signal); }
 
+  ProcessId process = get_current_process();
   int id = kRealTimerId;
   clockid_t clock_id = CLOCK_MONOTONIC;
   int signal = SIGALRM;  // 0 for SIGEV_NONE.
@@ -37,7 +38,7 @@ struct SignalTimer : IntervalTimer {
 
 struct alignas(kPageSize) SignalTimers {
   SignalTimer* first;
-  int next_id;
+
   bool has_thread;
   ThreadId thread;  // 0 until the step that creates it.
 };
@@ -46,7 +47,8 @@ constinit SignalTimers signal_timers{};
 
 SignalTimer* find_signal_timer(int id) {
   SignalTimer* timer = signal_timers.first;
-  while (timer != nullptr && timer->id != id) timer = timer->next;
+  while (timer != nullptr && (timer->id != id || timer->process != get_current_process()))
+    timer = timer->next;
   return timer;
 }
 
@@ -82,7 +84,7 @@ void expire_timer(SignalTimer& timer, uint64_t now_ns) {
   timer.pending_overrun_count = count - 1;
   timer.setting_clock.acquire();
   if (timer.notify_function != nullptr) return start_notification_thread(timer);
-  timer.pending_set = send_timer_signal(timer.signal, timer.receiver);
+  timer.pending_set = send_timer_signal(timer.process, timer.signal, timer.receiver);
 }
 
 void* run_timer_thread(void* /*argument*/) {
@@ -175,11 +177,14 @@ bool apply_event(SignalTimer& timer, const sigevent& event) {
   timer.signal = event.sigev_notify == SIGEV_NONE ? 0 : event.sigev_signo;
   if (event.sigev_notify == SIGEV_NONE) return true;
   if (event.sigev_notify == kNotifyInNewThread) {
+    if (get_current_process() != 0)
+      refuse_feature("timer_create with SIGEV_THREAD in a forked child");
     timer.notify_function = event.sigev_notify_function;
     timer.signal = SIGALRM;
   } else if (event.sigev_notify == SIGEV_THREAD_ID) {
     const ThreadId thread = event._sigev_un._tid - kVirtualProcessId;
-    if (thread >= kMaxThreadCount || find_unfinished_thread(thread) != thread) return false;
+    if (thread >= kMaxThreadCount || find_process_thread(get_current_process(), thread) != thread)
+      return false;
     timer.receiver = thread;
   } else if (event.sigev_notify != SIGEV_SIGNAL && event.sigev_notify != SIGEV_THREAD) {
     return false;
@@ -196,7 +201,7 @@ int create_posix_timer(clockid_t clock_id, const sigevent* pointer, int* id) {
     return -EOPNOTSUPP;
   }
   SignalTimer timer;
-  timer.value.sival_int = timer.id = signal_timers.next_id;
+  timer.value.sival_int = timer.id = get_kernel_process().next_timer_id;
   timer.clock_id = clock_id;
   if (pointer != nullptr) {
     sigevent event{};
@@ -204,7 +209,7 @@ int create_posix_timer(clockid_t clock_id, const sigevent* pointer, int* id) {
     if (!apply_event(timer, event)) return -EINVAL;
   }
   if (const int error = store_to_user(id, timer.id)) return error;
-  ++signal_timers.next_id;
+  ++get_kernel_process().next_timer_id;
   add_signal_timer(timer);
   return 0;
 }
@@ -265,6 +270,14 @@ HEDDLE_WRAPPER(int, timer_create, clockid_t clock_id, sigevent* event, timer_t* 
     event = &copy;
   }
   return HEDDLE_LIBC(timer_create)(clock_id, event, check_array_write(timer));
+}
+
+void disarm_timers(ProcessId process) {
+  for (SignalTimer* timer = signal_timers.first; timer != nullptr; timer = timer->next) {
+    if (timer->process != process || timer->deadline_ns == kNeverNs) continue;
+    timer->deadline_ns = kNeverNs;
+    if (signal_timers.thread != 0) wake_thread(signal_timers.thread);
+  }
 }
 
 bool take_timer_signal(const uint64_t* pending_set, siginfo_t& information) {

@@ -7,17 +7,19 @@
 
 #include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/core/kernel_process.h"
 #include "runtime/guest/kernel/descriptors/open_file.h"
 #include "runtime/guest/kernel/descriptors/polling.h"
 #include "runtime/guest/kernel/machine_identity.h"
 #include "runtime/guest/kernel/modelled_calls.h"
+#include "runtime/guest/kernel/processes/processes.h"
 #include "runtime/guest/kernel/signal_timers.h"
 #include "runtime/guest/sync/threads.h"
 
 namespace heddle::runtime {
 namespace {
 
-constexpr uint32_t kMaxSignal = 64;
+constexpr uint32_t kMaxSignal = kSignalCount;
 constexpr uint32_t kFirstQueuedSignal = 32;
 
 constexpr uint64_t to_mask(int signal) { return uint64_t{1} << (signal - 1); }
@@ -39,17 +41,12 @@ struct KernelAction {
   uint64_t mask;
 };
 
-// Signals for the process that every thread blocked.
-struct alignas(kPageSize) ProcessSignals {
-  uint64_t pending;
-};
+SignalAction& get_action(int signal, ProcessId process = get_current_process()) {
+  return get_kernel_process(process).signal_actions[signal % kMaxSignal];
+}
 
-constinit ProcessSignals process_signals{};
-
-SignalAction& get_action(int signal) { return guest_process.signal_actions[signal % kMaxSignal]; }
-
-bool is_ignored(int signal) {
-  const uint64_t handler = get_action(signal)[0];
+bool is_ignored(int signal, ProcessId process = get_current_process()) {
+  const uint64_t handler = get_action(signal, process)[0];
   return handler == to_address(SIG_IGN) ||
          (handler == 0 && (to_mask(signal) & kSignalsIgnoredByDefault) != 0);
 }
@@ -62,17 +59,30 @@ bool has_program_handler(int signal) {
           handler != get_action(SIGILL)[0]);
 }
 
-[[noreturn]] void apply_default_action(int signal) {
-  if ((to_mask(signal) & kFailureSignals) != 0 || signal == SIGALRM) {
+// Returns only if `process` is a child. The caller must then use leave_ended_process.
+void apply_default_action(int signal, ProcessId process, bool is_from_other_process) {
+  if ((to_mask(signal) & kStopSignals) != 0) refuse_feature("a signal that stops the process");
+  const bool is_failure = (to_mask(signal) & kFailureSignals) != 0 || signal == SIGALRM;
+  // The death of a child is no bug if the test has asked for it.
+  if (process != 0 && (is_from_other_process || !(is_failure || signal == SIGPIPE) ||
+                       get_kernel_process(process).is_death_expected)) {
+    return end_process(process, signal);
+  }
+  if (is_failure) {
     end_schedule(Service::kCrash, nullptr, signal);
   }
   // The host needs the number, because this signal stands for a failed check of a write.
   if (signal == SIGPIPE) end_schedule(Service::kCrash, "terminated by signal 13 (SIGPIPE)", signal);
-  if ((to_mask(signal) & kStopSignals) != 0) refuse_feature("a signal that stops the process");
   Message& message = begin_message("terminated by signal ").append_number(signal);
   if (const char* name = sigabbrev_np(signal))
     message.append_text(" (SIG").append_text(name).append_text(")");
   report_crash(message);
+}
+
+[[noreturn]] void end_by_signal(int signal, bool is_from_other_process) {
+  apply_default_action(signal, get_current_process(), is_from_other_process);
+  leave_ended_process();
+  __builtin_trap();
 }
 
 void add_pending_signal(uint64_t& pending, uint32_t signal) {
@@ -85,11 +95,19 @@ void add_pending_signal(uint64_t& pending, uint32_t signal) {
 
 // Removes the lowest pending signal in `mask`, and describes it. Returns false if there is none.
 bool take_pending_signal(uint64_t mask, siginfo_t& information) {
-  for (uint64_t* pending : {&get_kernel_thread().pending_signals, &process_signals.pending}) {
+  KernelProcess& process = get_kernel_process();
+  for (uint64_t* pending : {&get_kernel_thread().pending_signals, &process.pending_signals}) {
     if ((*pending & mask) == 0) continue;
     information.si_signo = std::countr_zero(*pending & mask) + 1;
-    information.si_code = pending == &process_signals.pending ? SI_USER : SI_TKILL;
-    information.si_pid = kVirtualProcessId;
+    information.si_code = pending == &process.pending_signals ? SI_USER : SI_TKILL;
+    information.si_pid = to_kernel_id(get_current_process());
+    information.si_status = 0;
+    if (SignalSource& source = process.signal_sources[information.si_signo % kMaxSignal];
+        source.process_id != 0) {
+      information.si_pid = std::exchange(source.process_id, 0);
+      information.si_code = source.code;
+      information.si_status = source.status;
+    }
     information.si_uid = kVirtualUserId;
     if (!take_timer_signal(pending, information)) *pending &= ~to_mask(information.si_signo);
     call_service(Service::kAcquire, pending);
@@ -99,67 +117,94 @@ bool take_pending_signal(uint64_t mask, siginfo_t& information) {
 }
 
 bool accepts_signal(ThreadId thread, int signal) {
-  return ((~get_guest_thread(thread).signals.blocked_mask |
-           get_kernel_thread(thread).awaited_signals) &
+  return ((~get_kernel_thread(thread).blocked_signals | get_kernel_thread(thread).awaited_signals) &
           to_mask(signal)) != 0;
 }
 
-void post_signal(ThreadId thread, int signal) {
+// Only the first source of a pending signal is kept.
+void note_source(ProcessId process, int signal, const SignalSource& source) {
+  SignalSource& pending = get_kernel_process(process).signal_sources[signal % kMaxSignal];
+  if (source.process_id != 0 && pending.process_id == 0) pending = source;
+}
+
+SignalSource describe_sender(ProcessId receiver, int code) {
+  const ProcessId sender = get_current_process();
+  return sender != receiver ? SignalSource{to_kernel_id(sender), code} : SignalSource{};
+}
+
+// The caller must use leave_ended_process afterwards.
+void post_signal(ThreadId thread, int signal, const SignalSource& source = {}) {
   KernelThread& target = get_kernel_thread(thread);
-  const bool is_blocked = (get_guest_thread(thread).signals.blocked_mask & to_mask(signal)) != 0;
-  if (!is_blocked && is_ignored(signal)) return;
-  if (!is_blocked && get_action(signal)[0] == 0) apply_default_action(signal);
+  const bool is_blocked = (get_kernel_thread(thread).blocked_signals & to_mask(signal)) != 0;
+  if (!is_blocked && is_ignored(signal, target.process)) return;
+  if (!is_blocked && get_action(signal, target.process)[0] == 0)
+    return apply_default_action(signal, target.process, source.process_id != 0);
+  note_source(target.process, signal, source);
   add_pending_signal(target.pending_signals, signal);
   if (thread == current_thread_id || !accepts_signal(thread, signal)) return;
   if (target.is_waiting || is_blocked) return wake_thread(thread);
   interrupt_thread(thread);
 }
 
-// Returns an error, 0 if there is nothing to send, or 1 after the step.
-int begin_sending(int process, uint32_t signal) {
-  if (signal > kMaxSignal) return -EINVAL;
-  if (process != kVirtualProcessId) return -ESRCH;
-  if (signal == 0) return 0;
-  if ((to_mask(signal) & kFailureSignals & ~get_guest_thread().signals.blocked_mask) != 0 &&
+// Makes the step of a call that sends `signal`, which may be 0, if it needs one.
+void begin_sending(uint32_t signal, bool is_to_own_process) {
+  if (is_to_own_process && signal == 0) return;
+  if (is_to_own_process &&
+      (to_mask(signal) & kFailureSignals & ~get_kernel_thread().blocked_signals) != 0 &&
       !is_ignored(signal) && !has_program_handler(signal)) {
-    apply_default_action(signal);
+    end_by_signal(signal, false);
   }
-  begin_step(nullptr);
-  return 1;
+  if (is_to_own_process || guest_process.has_forked) begin_step(nullptr);
 }
 
-int signal_thread(int process, int thread_id, uint32_t signal) {
-  const int result = begin_sending(process, signal);
-  if (result < 0) return result;
+int signal_thread(int process_id, int thread_id, uint32_t signal) {
+  if (signal > kMaxSignal) return -EINVAL;
+  begin_sending(signal, process_id == to_kernel_id(get_current_process()));
   const ThreadId thread = thread_id - kVirtualProcessId;
-  if (thread >= kMaxThreadCount || find_unfinished_thread(thread) != thread) return -ESRCH;
-  if (result != 0) post_signal(thread, signal);
+  if (thread >= kMaxThreadCount || to_kernel_id(get_kernel_thread(thread).process) != process_id ||
+      find_unfinished_thread(thread) != thread)
+    return -ESRCH;
+  if (signal != 0)
+    post_signal(thread, signal, describe_sender(get_kernel_thread(thread).process, SI_TKILL));
+  leave_ended_process();
   return 0;
 }
 
 // Like Linux, this prefers the main thread. Returns ThreadSet::kEnd if all threads block `signal`.
-ThreadId find_receiver(int signal) {
-  ThreadId thread = find_unfinished_thread(0);
+ThreadId find_receiver(ProcessId process, int signal) {
+  ThreadId thread = find_process_thread(process, process);
   while (thread != ThreadSet::kEnd && !accepts_signal(thread, signal))
-    thread = find_unfinished_thread(thread + 1);
+    thread = find_process_thread(process, thread + 1);
   return thread;
 }
 
-uint64_t& get_pending_set(ThreadId receiver) {
-  return receiver == ThreadSet::kEnd ? process_signals.pending
+uint64_t& get_pending_set(ProcessId process, ThreadId receiver) {
+  return receiver == ThreadSet::kEnd ? get_kernel_process(process).pending_signals
                                      : get_kernel_thread(receiver).pending_signals;
 }
 
-void post_to_receiver(ThreadId receiver, int signal) {
-  receiver == ThreadSet::kEnd ? add_pending_signal(process_signals.pending, signal)
-                              : post_signal(receiver, signal);
+void post_to_receiver(ProcessId process, ThreadId receiver, int signal,
+                      const SignalSource& source = {}) {
+  if (receiver != ThreadSet::kEnd) return post_signal(receiver, signal, source);
+  // Only the threads of the kernel model block these two.
+  if ((to_mask(signal) & kUnblockableSignals) != 0)
+    return apply_default_action(signal, process, true);
+  note_source(process, signal, source);
+  add_pending_signal(get_kernel_process(process).pending_signals, signal);
 }
 
-int signal_process(int process, uint32_t signal) {
-  if (process == 0 || process == -kVirtualProcessId) process = kVirtualProcessId;
-  if (const int result = begin_sending(process, signal); result <= 0) return result;
-  post_to_receiver(find_receiver(signal), signal);
-  return 0;
+int signal_processes(int selector, uint32_t signal) {
+  if (signal > kMaxSignal) return -EINVAL;
+  const ProcessId sender = get_current_process();
+  begin_sending(signal, selector != -1 && matches_selector(sender, selector));
+  int result = -ESRCH;
+  for (ProcessId process : list_processes()) {
+    if (!matches_selector(process, selector) || (selector == -1 && process == sender)) continue;
+    result = 0;
+    if (signal != 0) send_signal(process, signal, describe_sender(process, SI_USER));
+  }
+  leave_ended_process();
+  return result;
 }
 
 int exchange_action(uint32_t signal, const SignalAction* action, SignalAction* old_action) {
@@ -171,14 +216,14 @@ int exchange_action(uint32_t signal, const SignalAction* action, SignalAction* o
     if (const int error = load_from_user(get_action(signal), action)) return error;
     if (is_ignored(signal)) {
       get_kernel_thread().pending_signals &= ~to_mask(signal);
-      process_signals.pending &= ~to_mask(signal);
+      get_kernel_process().pending_signals &= ~to_mask(signal);
     }
   }
   return old_action != nullptr ? store_to_user(old_action, previous) : 0;
 }
 
 int exchange_mask(int mode, const uint64_t* pointer, uint64_t* old_mask) {
-  uint64_t& blocked = get_guest_thread().signals.blocked_mask;
+  uint64_t& blocked = get_kernel_thread().blocked_signals;
   const uint64_t previous = blocked;
   if (pointer != nullptr) {
     uint64_t mask = 0;
@@ -218,7 +263,8 @@ int wait_for_signal(const uint64_t* set, siginfo_t* result, const timespec* dura
 }
 
 int list_pending_signals(uint64_t* set) {
-  return store_to_user(set, get_kernel_thread().pending_signals | process_signals.pending);
+  return store_to_user(set,
+                       get_kernel_thread().pending_signals | get_kernel_process().pending_signals);
 }
 
 bool is_on_alternate_stack() {
@@ -265,19 +311,20 @@ int exchange_alternate_stack(const stack_t* pointer, stack_t* old_stack) {
 
 // Returns whether a call that ended with `result` restarts.
 [[gnu::noinline]] bool run_handlers(int64_t result) {
-  uint64_t& blocked = get_guest_thread().signals.blocked_mask;
   bool is_restarted = result == -EINTR || result == -kRestartError;
   CommandFiles* command_files = std::exchange(get_kernel_thread().command_files, nullptr);
-  for (siginfo_t information{}; take_pending_signal(~blocked, information);) {
+  for (siginfo_t information{};
+       take_pending_signal(~get_kernel_thread().blocked_signals, information);) {
     const int signal = information.si_signo;
     if (is_ignored(signal)) continue;
     const auto action = std::bit_cast<KernelAction>(get_action(signal));
-    if (action.handler == 0) apply_default_action(signal);
+    if (action.handler == 0)
+      end_by_signal(signal, information.si_pid != 0 && information.si_pid != getpid());
     if ((action.flags & SA_RESETHAND) != 0) get_action(signal)[0] = 0;
     if (result == -EINTR || (action.flags & SA_RESTART) == 0) is_restarted = false;
-    const uint64_t previous = blocked;
-    blocked |= (action.mask & ~kUnblockableSignals) |
-               ((action.flags & SA_NODEFER) != 0 ? 0 : to_mask(signal));
+    const uint64_t previous = get_kernel_thread().blocked_signals;
+    get_kernel_thread().blocked_signals |= (action.mask & ~kUnblockableSignals) |
+                                           ((action.flags & SA_NODEFER) != 0 ? 0 : to_mask(signal));
     ucontext_t context{};
     const AddressRange stack = get_kernel_thread().alternate_stack;
     if ((action.flags & SA_ONSTACK) != 0 && stack.size() != 0 && !is_on_alternate_stack()) {
@@ -285,18 +332,22 @@ int exchange_alternate_stack(const stack_t* pointer, stack_t* old_stack) {
     } else {
       to_pointer<void(int, siginfo_t*, void*)>(action.handler)(signal, &information, &context);
     }
-    blocked = previous;
+    get_kernel_thread().blocked_signals = previous;  // The handler may have forked.
   }
   get_kernel_thread().command_files = command_files;
   return is_restarted;
 }
 
 constexpr ModelledCall kCalls[] = {
-    HEDDLE_CALL(kill, kThread, signal_process),
+    HEDDLE_CALL(kill, kThread, signal_processes),
     HEDDLE_CALL(tgkill, kThread, signal_thread),
     HEDDLE_CALL(tkill, kThread,
                 [](int thread_id, uint32_t signal) {
-                  return signal_thread(kVirtualProcessId, thread_id, signal);
+                  const ThreadId thread = thread_id - kVirtualProcessId;
+                  const ProcessId process = thread < kMaxThreadCount
+                                                ? get_kernel_thread(thread).process
+                                                : get_current_process();
+                  return signal_thread(to_kernel_id(process), thread_id, signal);
                 }),
     HEDDLE_CALL(rt_sigaction, kThread, exchange_action),
     HEDDLE_CALL(rt_sigprocmask, kThread, exchange_mask),
@@ -312,14 +363,21 @@ constexpr ModelledCall kCalls[] = {
 constinit const CallList kSignalCalls = kCalls;
 
 void raise_signal(int signal) {
-  if (get_kernel_thread().command_files == nullptr) post_signal(current_thread_id, signal);
+if (get_kernel_thread().command_files != nullptr) return;
+  post_signal(current_thread_id, signal);
+  leave_ended_process();
 }
 
-const uint64_t* send_timer_signal(int signal, std::optional<ThreadId> thread) {
+void send_signal(ProcessId process, int signal, const SignalSource& source) {
+  if (get_kernel_process(process).state != KernelProcess::State::kRunning) return;
+  post_to_receiver(process, find_receiver(process, signal), signal, source);
+}
+
+const uint64_t* send_timer_signal(ProcessId process, int signal, std::optional<ThreadId> thread) {
   if (thread && find_unfinished_thread(*thread) != *thread) return nullptr;
-  const ThreadId receiver = thread ? *thread : find_receiver(signal);
-  const uint64_t& pending = get_pending_set(receiver);
-  if (!is_signal_pending(&pending, signal)) post_to_receiver(receiver, signal);
+  const ThreadId receiver = thread ? *thread : find_receiver(process, signal);
+  const uint64_t& pending = get_pending_set(process, receiver);
+  if (!is_signal_pending(&pending, signal)) post_to_receiver(process, receiver, signal);
   return is_signal_pending(&pending, signal) ? &pending : nullptr;
 }
 
@@ -328,13 +386,13 @@ bool is_signal_pending(const uint64_t* pending_set, int signal) {
 }
 
 bool has_deliverable_signal() {
-  return ((get_kernel_thread().pending_signals | process_signals.pending) &
-          ~get_guest_thread().signals.blocked_mask) != 0;
+  return ((get_kernel_thread().pending_signals | get_kernel_process().pending_signals) &
+          ~get_kernel_thread().blocked_signals) != 0;
 }
 
 int set_call_signal_mask(const uint64_t* mask) {
   if (mask == nullptr) return 0;
-  get_kernel_thread().saved_signal_mask = get_guest_thread().signals.blocked_mask;
+  get_kernel_thread().saved_signal_mask = get_kernel_thread().blocked_signals;
   return exchange_mask(SIG_SETMASK, mask, nullptr);
 }
 
@@ -343,7 +401,7 @@ bool deliver_signals(int64_t result) {
   if (std::optional<uint64_t>& saved_mask = get_kernel_thread().saved_signal_mask) {
     const uint64_t mask = *std::exchange(saved_mask, std::nullopt);
     is_restarted = std::exchange(result, 0) == -EINTR && run_handlers(-EINTR);
-    get_guest_thread().signals.blocked_mask = mask;
+    get_kernel_thread().blocked_signals = mask;
   }
   return (has_deliverable_signal() && run_handlers(result)) || is_restarted;
 }
@@ -360,7 +418,9 @@ bool await_signal(const char* hang_message, uint64_t instruction, uint8_t limit)
 
 HEDDLE_EXPORT int pthread_kill(pthread_t handle, int signal) noexcept {
   const GuestThread& thread = resolve_handle(handle);
-  const SystemCall call{SYS_tkill, {kVirtualProcessId + thread.id, static_cast<uint64_t>(signal)}};
+  const SystemCall call{SYS_tgkill,
+                        {kVirtualProcessId + get_current_process(), kVirtualProcessId + thread.id,
+                         static_cast<uint64_t>(signal)}};
   const int error = -run_modelled_call(call, false);
   return error == ESRCH ? 0 : error;  // As in glibc, for a thread that has ended.
 }

@@ -1,9 +1,10 @@
-// Signals that the program and its timers send to its own threads.
+// Signals that the program and its timers send to its threads and processes.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 
+#include "runtime/guest/kernel/core/kernel_process.h"
 #include "search/schedule/thread_set.h"
 
 namespace heddle::runtime {
@@ -11,9 +12,12 @@ namespace heddle::runtime {
 // Sends `signal` to the calling thread. A handler runs when the current call returns.
 void raise_signal(int signal);
 
-// Sends `signal` to `thread`, or else to the process, unless it is pending there. Returns the set
+// Does nothing if `process` has ended. The caller must use leave_ended_process afterwards.
+void send_signal(ProcessId process, int signal, const SignalSource& source);
+
+// Sends `signal` to `thread`, or else to `process`, unless it is pending there. Returns the set
 // in which it is pending now, or null if it was discarded.
-const uint64_t* send_timer_signal(int signal, std::optional<ThreadId> thread);
+const uint64_t* send_timer_signal(ProcessId process, int signal, std::optional<ThreadId> thread);
 // `pending_set` is such a result.
 bool is_signal_pending(const uint64_t* pending_set, int signal);
 

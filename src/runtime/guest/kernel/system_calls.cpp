@@ -9,6 +9,7 @@
 #include <sys/time.h>
 #include <sys/utsname.h>
 #include <unistd.h>
+#include <csignal>
 
 #include <algorithm>
 #include <cstring>
@@ -18,10 +19,12 @@
 #include "runtime/guest/heap/mappings.h"
 #include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/core/kernel_process.h"
 #include "runtime/guest/kernel/core/scheduling.h"
 #include "runtime/guest/kernel/faults/crash_points.h"
 #include "runtime/guest/kernel/machine_identity.h"
 #include "runtime/guest/kernel/modelled_calls.h"
+#include "runtime/guest/kernel/processes/processes.h"
 #include "runtime/guest/sync/stack_limit.h"
 
 namespace heddle::runtime {
@@ -71,21 +74,26 @@ int64_t emulate_memory_barrier(uint32_t command, uint32_t flags) {
   // The command that registers for an expedited barrier has the next higher bit.
   constexpr uint32_t kRegistrations = kExpeditedCommands << 1;
   constexpr uint32_t kCommands = MEMBARRIER_CMD_GLOBAL | kExpeditedCommands | kRegistrations;
-  struct alignas(kPageSize) Registrations {
-    uint32_t commands;
-  };
-  static constinit Registrations registrations{};
+  uint32_t& registered_commands = get_kernel_process().membarrier_commands;
   if (flags != 0) return -EINVAL;
   if (command == MEMBARRIER_CMD_QUERY) return kCommands;
   if (!std::has_single_bit(command) || (command & kCommands) == 0) return -EINVAL;
   begin_step(nullptr);
   if ((command & kRegistrations) != 0) {
-    registrations.commands |= command >> 1;
+    registered_commands |= command >> 1;
     return 0;
   }
-  if ((command & kPrivateCommands & ~registrations.commands) != 0) return -EPERM;
+  if ((command & kPrivateCommands & ~registered_commands) != 0) return -EPERM;
   call_service(Service::kProcessFence);
   return 0;
+}
+
+CallResult emulate_clone(const SystemCall& call) {
+  constexpr uint64_t kIdFlags = CLONE_PARENT_SETTID | CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID;
+  const uint64_t flags = call.arguments[0];
+  if ((flags & ~kIdFlags) != SIGCHLD || call.arguments[1] != 0) return std::nullopt;
+  return fork_process((flags & CLONE_PARENT_SETTID) != 0 ? get_pointer<int>(call, 2) : nullptr,
+                      (flags & CLONE_CHILD_SETTID) != 0 ? get_pointer<int>(call, 3) : nullptr);
 }
 
 CallResult emulate_scheduling_call(const SystemCall& call) {
@@ -97,8 +105,15 @@ CallResult emulate_scheduling_call(const SystemCall& call) {
       return emulate_memory_barrier(first, call.arguments[1]);
     case SYS_sched_yield:
       return sched_yield();
+    case SYS_fork:
+      return fork_process(nullptr, nullptr);
+    case SYS_clone:
+      return emulate_clone(call);
+    case SYS_set_robust_list:  // glibc calls it in a child. The host knows the owners of mutexes.
+      return 0;
     case SYS_exit_group:
       if ((first & 0xff) == 0) check_unjoined_stack_guards();
+      if (get_current_process() != 0) exit_child(first & 0xff);
       if (has_crash_faults()) offer_crash_at_exit(first & 0xff);
       return heddle_call_host({.operation = OperationKind::kProcessExit}, 0, first & 0xff,
                               get_guest_thread().exit_flags);
@@ -138,11 +153,9 @@ CallResult emulate_thread_name_call(const SystemCall& call) {
 CallResult emulate_identity_call(const SystemCall& call) {
   switch (call.number) {
     case SYS_getpid:
-      return kVirtualProcessId;
-    case SYS_getppid:
-      return 1;
+      return to_kernel_id(get_current_process());
     case SYS_gettid:
-      return kVirtualProcessId + current_thread_id;
+      return to_kernel_id(current_thread_id);
     case SYS_getrandom:
       fill_random_bytes(get_pointer<uint8_t>(call, 0), call.arguments[1]);
       return call.arguments[1];

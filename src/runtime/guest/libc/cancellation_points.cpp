@@ -18,7 +18,8 @@ bool is_cancellation_point(uint64_t system_call_number) {
       SYS_accept,   SYS_accept4,         SYS_sendto,   SYS_sendmsg,    SYS_recvfrom,
       SYS_recvmsg,  SYS_writev,          SYS_preadv,   SYS_pwritev,    SYS_preadv2,
       SYS_pwritev2, SYS_sendmmsg,        SYS_recvmmsg, SYS_select,     SYS_epoll_pwait2,
-      SYS_msync,    SYS_sync_file_range, SYS_write,    SYS_fallocate};
+      SYS_msync,    SYS_sync_file_range, SYS_write,    SYS_fallocate,  SYS_wait4,
+      SYS_waitid};
   const auto number = static_cast<int>(system_call_number);
   return std::ranges::count(kScopedNumbers, number) != 0
              ? get_kernel_thread().is_in_cancellation_point

@@ -8,6 +8,7 @@
 #include "runtime/guest/kernel/signals.h"
 #include "runtime/guest/libc/cancellation_points.h"
 #include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/guest/process_variables.h"
 
 namespace heddle::runtime {
 namespace {
@@ -23,6 +24,7 @@ struct alignas(kPageSize) PipeStreams {
 };
 
 constinit PipeStreams pipe_streams{};
+HEDDLE_PROCESS_VARIABLE(pipe_streams);
 
 // The code that follows the command gets a segment of its own.
 int end_command_segment(int result) {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/guest/process_variables.h"
 
 namespace heddle::runtime {
 namespace {
@@ -17,9 +18,13 @@ struct TimeResults {
 };
 
 LibcVariable<TimeResults> time_results asm("libc_time_result");
+HEDDLE_PROCESS_VARIABLE(time_results);
 LibcVariable<char> environment_state asm("libc_environment");
+HEDDLE_PROCESS_VARIABLE(environment_state);
 LibcVariable<char> rand_state asm("libc_rand_state");
+HEDDLE_PROCESS_VARIABLE(rand_state);
 LibcVariable<char> drand48_state asm("libc_drand48_state");
+HEDDLE_PROCESS_VARIABLE(drand48_state);
 
 tm* store_time_result(const tm* time) {
   TimeResults& results = *check_array_write(&time_results.value);

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/guest/process_variables.h"
 
 namespace heddle::runtime {
 namespace {
@@ -147,9 +148,11 @@ HEDDLE_WRAPPER(char*, strtok_r, char* text, const char* delimiters, char** rest)
   return check_token(token, *rest);
 }
 
+static LibcVariable<char*> strtok_rest asm("libc_strtok_state");
+HEDDLE_PROCESS_VARIABLE(strtok_rest);
+
 HEDDLE_REPLACEMENT(char*, strtok, char* text, const char* delimiters) {
-  static LibcVariable<char*> rest asm("libc_strtok_state");
-  return wrap_strtok_r(text, delimiters, &rest.value);
+  return wrap_strtok_r(text, delimiters, &strtok_rest.value);
 }
 
 HEDDLE_WRAPPER(char*, strsep, char** rest, const char* delimiters) {

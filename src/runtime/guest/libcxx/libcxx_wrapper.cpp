@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "runtime/guest/process_variables.h"
 #include "runtime/host/support/modules.h"
 
 namespace heddle::runtime {
@@ -20,6 +21,7 @@ struct LibcxxState {
 };
 
 constinit LibcVariable<LibcxxState> libcxx{};
+HEDDLE_PROCESS_VARIABLE(libcxx);
 
 size_t get_symbol_index(const LibcxxSymbol& symbol) {
   return (to_address(&symbol) - to_address(__start_heddle_libcxx_symbols)) / sizeof symbol;

@@ -2,6 +2,7 @@
 // These replacements leave each load to the instrumented caller.
 
 #include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/guest/process_variables.h"
 
 namespace heddle::runtime {
 
@@ -31,6 +32,7 @@ constexpr uint32_t kSpinOnlyFlag = 8;
 
 // A wait for an object that is not a futex word uses one of these, which each notification changes.
 constinit LibcVariable<std::array<uint32_t, 1021>> proxy_versions{};
+HEDDLE_PROCESS_VARIABLE(proxy_versions);
 
 const void* get_proxy_version(const void* object) {
   return &proxy_versions.value[to_address(object) % proxy_versions.value.size()];

@@ -1,11 +1,10 @@
 #include "runtime/guest/sanitizer/accepted_accesses.h"
 
-#include <sys/single_threaded.h>
-
 #include <cstring>
 #include <utility>
 
 #include "runtime/guest/host_calls.h"
+#include "runtime/guest/state.h"
 
 // The linker defines the boundaries of this section.
 #define HEDDLE_STEPPED_ACCESS [[gnu::section("heddle_stepped_accesses"), gnu::noipa]]
@@ -44,7 +43,7 @@ uint8_t take_acceptance_flags() {
 
 bool needs_step(const void* pointer, uint8_t flags) {
   const uint64_t address = to_address(pointer);
-  if (__libc_single_threaded != 0 || get_stack_range(current_thread_id).contains(address))
+  if (is_only_thread() || get_stack_range(get_thread_area(get_guest_thread())).contains(address))
     return false;
   if ((flags & kAcceptedAccessFlag) != 0 ||
       is_within_boundaries(accepted_access_tables.variable_boundaries, address)) {

@@ -2,6 +2,8 @@
 // ThreadSanitizer.
 
 #include "runtime/guest/host_calls.h"
+#include "runtime/guest/kernel/core/kernel_process.h"
+#include "runtime/guest/libc/libc_wrapper.h"
 
 namespace heddle::runtime {
 namespace {
@@ -102,8 +104,11 @@ HEDDLE_EXPORT void __tsan_vptr_update(void** table_pointer, void* new_table) {
   if (*table_pointer != new_table) __tsan_write8(table_pointer);
 }
 
-HEDDLE_EXPORT void __assert_fail(const char* expression, const char* file, unsigned line,
-                                 const char* /*function*/) {
+HEDDLE_WRAPPER(void, __assert_fail, const char* expression, const char* file, unsigned line,
+               const char* function) {
+  // A death test may match the message.
+  if (get_kernel_process().is_death_expected)
+    HEDDLE_LIBC(__assert_fail)(expression, file, line, function);
   end_schedule(Service::kAssertion, expression, to_address(file), line);
 }
 

@@ -1,12 +1,12 @@
 // The atomic operations of the compilers' sanitizer interface and of libatomic.
 
-#include <sys/single_threaded.h>
-
 #include <cstring>
 #include <utility>
 
 #include "runtime/abi/large_atomic.h"
 #include "runtime/guest/host_calls.h"
+#include "runtime/guest/process_variables.h"
+#include "runtime/guest/state.h"
 
 namespace heddle::runtime {
 namespace {
@@ -29,11 +29,12 @@ namespace {
 struct alignas(kPageSize) SequentialExchangeSites {
   std::array<uint64_t, kPageSize / sizeof(uint64_t)> keys;
 } sequential_exchange_sites;
+HEDDLE_PROCESS_VARIABLE(sequential_exchange_sites);
 
 // Each spurious failure before the second thread repeats the whole search, and tests fill their
 // containers there. So only the first call at each site may fail.
 bool may_fail_spuriously(const void* call_site) {
-  if (__libc_single_threaded == 0) return true;
+  if (!is_only_thread()) return true;
   const uint64_t key = to_address(call_site) ^ to_address(__builtin_frame_address(0)) << 32;
   for (uint64_t& known_key : sequential_exchange_sites.keys) {
     if (known_key == key || known_key == 0) return std::exchange(known_key, key) == 0;

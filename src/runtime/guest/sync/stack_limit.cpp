@@ -1,6 +1,7 @@
 #include "runtime/guest/sync/stack_limit.h"
 
 #include "runtime/guest/host_calls.h"
+#include "runtime/guest/kernel/core/kernel_process.h"
 
 namespace heddle::runtime {
 namespace {
@@ -13,7 +14,7 @@ constexpr uint64_t kFrameGrowthFactor = 8;
 // Returns the part of the stack of `thread` that exceeds its limit, which may be empty.
 AddressRange get_excess_stack(ThreadId thread) {
   const uint64_t size = kFrameGrowthFactor * get_guest_thread(thread).stack.requested_size;
-  const AddressRange stack = get_stack_range(thread);
+  const AddressRange stack = get_stack_range(get_thread_area(get_guest_thread(thread)));
   if (size == 0 || size + kRuntimeStackBytes + kPageSize > stack.size()) return {};
   return {stack.begin, stack.end - size - kRuntimeStackBytes};
 }
@@ -26,7 +27,9 @@ AddressRange get_excess_stack(ThreadId thread) {
 
 void for_each_unjoined_sized_thread(auto visit) {
   for (ThreadId thread = 1; thread <= guest_process.last_sized_thread; ++thread) {
-    if (!get_guest_thread(thread).is_joined && get_excess_stack(thread).size() != 0) visit(thread);
+    if (is_own_thread(thread) && !get_guest_thread(thread).is_joined &&
+        get_excess_stack(thread).size() != 0)
+      visit(thread);
   }
 }
 
@@ -36,7 +39,7 @@ void for_each_unjoined_sized_thread(auto visit) {
 HEDDLE_EXPORT void __heddle_check_large_array(uint64_t frame_address, uint32_t size) {
   const uint64_t stack_size = get_guest_thread().stack.requested_size;
   if (stack_size != 0 && size > stack_size &&
-      get_stack_range(current_thread_id).contains(frame_address)) {
+      get_stack_range(get_thread_area(get_guest_thread())).contains(frame_address)) {
     end_schedule(Service::kRefuse,
                  "a possible stack overflow: a local array is larger than the stack that "
                  "pthread_attr_setstacksize has requested");

@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/guest/process_variables.h"
 
 namespace heddle::runtime {
 namespace {
@@ -21,6 +22,7 @@ void* get_key_value(pthread_key_t key) {
 // By the number of earlier keys with the same index, which another thread may have deleted.
 constinit LibcVariable<std::array<std::array<char, PTHREAD_KEYS_MAX>, 1024>> checked_bytes asm(
     "pthread_keys"){};
+HEDDLE_PROCESS_VARIABLE(checked_bytes);
 
 // The deletion of a key writes this byte, and each use reads it. Returns null for an invalid index.
 const char* get_checked_byte(pthread_key_t key) {

@@ -27,7 +27,8 @@ struct AtomicCallState {
 struct DescriptorReuse {
   bool has_read_handle;        // The thread has called pthread_self.
   ThreadId tls_source_thread;  // As in Context.
-  ThreadId handle_successor;   // The last thread that reused this one's own handle, or 0.
+  ThreadId area_distance;  // From its thread area to its own number; see Context::inherited_area.
+  ThreadId handle_successor;  // The last thread that reused this one's own handle, or 0.
   // Heads a list of the threads that this one has joined, and whose descriptors it may reuse.
   ThreadId reusable_thread;
   ThreadId next_reusable_thread;

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "runtime/abi/scope_table.h"
+#include "runtime/guest/kernel/core/kernel_process.h"
 #include "runtime/guest/kernel/core/kernel_thread.h"
 #include "runtime/guest/kernel/faults/crash_points.h"
 #include "runtime/guest/kernel/signals.h"
@@ -32,6 +33,7 @@ void _dl_get_tls_static_info(size_t* size, size_t* alignment);
 void __call_tls_dtors();
 void __pthread_register_cancel(__pthread_unwind_buf_t* buffer);
 extern const uint32_t _thread_db_sizeof_pthread;
+extern const uint32_t _thread_db_pthread_list[3];
 extern const uint32_t _thread_db_pthread_tid[3];  // Size in bits, count and offset of the field.
 }
 
@@ -138,13 +140,13 @@ AddressRange get_requested_stack(const pthread_attr_t* attributes) {
 
 AddressRange get_usable_stack(const GuestThread& thread) {
   if (thread.stack.supplied_range.size() != 0) return thread.stack.supplied_range;
-  const AddressRange stack = get_stack_range(thread.id);
+  const AddressRange stack = get_stack_range(get_thread_area(thread));
   if (thread.stack.requested_size == 0) return stack;
   return {(stack.end - thread.stack.requested_size) / kPageSize * kPageSize, stack.end};
 }
 
 pthread_t get_handle(const GuestThread& thread) {
-  return get_descriptor_address(thread.id, thread.descriptor.tls_source_thread);
+  return get_descriptor_address(get_thread_area(thread), thread.descriptor.tls_source_thread);
 }
 
 // A thread may have stored its pthread_t, or the address of a thread-local variable. Only the first
@@ -179,10 +181,10 @@ void offer_descriptor_reuse(GuestThread& thread) {
 
 // Returns null if `handle` is not a thread.
 GuestThread* find_thread(pthread_t handle) {
-  if (handle == guest_configuration.main_thread) return &get_guest_thread(0);
-  if (!kThreadAreas.get_range().contains(handle)) return nullptr;
-  const ThreadId thread = kThreadAreas.get_slot_index(handle);
-  if (thread == 0 || handle != get_thread_pointer(thread) || get_guest_thread(thread).id != thread)
+  const bool is_main = handle == guest_configuration.main_thread;
+  if (!is_main && !kThreadAreas.get_range().contains(handle)) return nullptr;
+  const ThreadId thread = is_main ? 0 : kThreadAreas.get_slot_index(handle);
+  if (handle != get_descriptor_address(thread, 0) || get_guest_thread(thread).id != thread)
     return nullptr;
   const ThreadId successor = get_guest_thread(thread).descriptor.handle_successor;
   return &get_guest_thread(successor != 0 ? successor : thread);
@@ -191,6 +193,12 @@ GuestThread* find_thread(pthread_t handle) {
 int join_thread(pthread_t handle, void** result, Wait wait) {
   GuestThread& thread = resolve_handle(handle);
   if (thread.id == current_thread_id) return EDEADLK;
+  // In a child, glibc marks the parent's other threads as ended.
+  if (!is_own_thread(thread.id) && !thread.is_detached) {
+    thread.is_joined = true;
+    if (result != nullptr) *check_array_write(result) = thread.result;
+    return 0;
+  }
   const auto check_joinable = [&] {
     if (thread.is_detached) end_schedule(Service::kCrash, "join of a thread that is detached");
   };
@@ -201,7 +209,7 @@ int join_thread(pthread_t handle, void** result, Wait wait) {
   if (error == 0 && std::exchange(thread.is_joined, true)) {
     end_schedule(Service::kCrash, "join of a thread that has been joined");
   }
-  if (error == 0 && thread.id != 0) note_reusable_thread(thread);
+  if (error == 0 && thread.id != get_current_process()) note_reusable_thread(thread);
   if (error == 0 && result != nullptr) *check_array_write(result) = thread.result;
   return exit_if_cancelled(error);
 }
@@ -217,6 +225,7 @@ void reset_thread(GuestThread& thread) {
   clear_bytes(&thread.keys, offsetof(KeyValues, values) + thread.keys.limit * sizeof(KeyValue));
   KernelThread& kernel_thread = get_kernel_thread(id);
   kernel_thread.pending_signals = 0;
+  kernel_thread.is_before_call = false;
   kernel_thread.alternate_stack = {};
   kernel_thread.is_in_cancellation_point = false;
 
@@ -239,6 +248,7 @@ GuestThread& create_thread(ThreadRole role, void* (*routine)(void*), void* argum
   GuestThread& thread = get_guest_thread(id);
   thread.id == id ? reset_thread(thread) : create_descriptor(id);
   thread.id = id;
+  get_kernel_thread(id).process = role == ThreadRole::kKernelTimer ? 0 : get_current_process();
   thread.routine = routine;
   thread.argument = argument;
   return thread;
@@ -275,9 +285,38 @@ void set_kernel_thread_id(uint64_t descriptor, ThreadId thread) {
 
 ThreadId create_kernel_thread(ThreadRole role, void* (*routine)(void*), void* argument) {
   GuestThread& thread = create_thread(role, routine, argument);
-  thread.signals.blocked_mask = UINT64_MAX;
+  get_kernel_thread(thread.id).blocked_signals = UINT64_MAX;
   call_service(Service::kRelease, to_pointer(thread.id));
   return thread.id;
+}
+
+void copy_current_thread(ThreadId child) {
+  const GuestThread& parent = get_guest_thread();
+  GuestThread& thread = get_guest_thread(child);
+  thread.id = child;
+  thread.is_detached = parent.is_detached;
+  thread.cancellation = {.is_disabled = parent.cancellation.is_disabled,
+                         .is_asynchronous = parent.cancellation.is_asynchronous};
+  thread.descriptor = {.tls_source_thread = parent.descriptor.tls_source_thread,
+                       .area_distance = child - get_thread_area(parent)};
+  thread.name = parent.name;
+  thread.stack = parent.stack;
+  copy_bytes(&thread.keys, &parent.keys,
+             offsetof(KeyValues, values) + parent.keys.limit * sizeof(KeyValue));
+  inherit_thread_attributes(child, nullptr);
+}
+
+void adopt_descriptor(ThreadId child) {
+  current_thread_id = child;
+  const pthread_t handle = get_handle(get_guest_thread());
+  const bool is_main = handle == guest_configuration.main_thread;
+  get_guest_thread(is_main ? 0 : kThreadAreas.get_slot_index(handle)).descriptor.handle_successor =
+      child;
+  if (is_main) return;
+  // glibc's fork unlinks the descriptor from its list of threads, in which only main's is.
+  const uint64_t link = handle + _thread_db_pthread_list[2];
+  if (auto& pointers = *to_pointer<std::array<uint64_t, 2>>(link); pointers[0] == 0)
+    pointers = {link, link};
 }
 
 GuestThread& resolve_handle(pthread_t handle) {
@@ -330,7 +369,7 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
     guest_process.last_sized_thread = std::max(guest_process.last_sized_thread, id);
   }
   inherit_thread_attributes(id, attributes);
-  thread.signals.blocked_mask = get_guest_thread().signals.blocked_mask;
+  get_kernel_thread(thread.id).blocked_signals = get_kernel_thread().blocked_signals;
   offer_descriptor_reuse(thread);
   *check_array_write(handle) = get_handle(thread);
   call_service(Service::kRelease, to_pointer(id));  // The start of the thread acquires its TLS.
@@ -373,7 +412,7 @@ HEDDLE_EXPORT int pthread_detach(pthread_t handle) noexcept {
   if (std::exchange(thread.is_detached, true)) {
     end_schedule(Service::kCrash, "detach of a thread that is detached");
   }
-  call_service(Service::kDetachThread, nullptr, thread.id);
+  if (is_own_thread(thread.id)) call_service(Service::kDetachThread, nullptr, thread.id);
   return 0;
 }
 

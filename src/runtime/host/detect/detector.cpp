@@ -45,7 +45,7 @@ void Detector::end_native_watching() {
 
 void Detector::enable_memoization() {
   filter_.enable_memoization(memory_, [this](const PageGranules& suspect) {
-    const uint64_t page = suspect.pages.begin;
+    const uint64_t page = canonical_pages_.get_real_page(suspect.pages.begin);
     return suspect.pages.size() == 1 && (is_in_system_library(page * kPageSize) ||
                                          (suspect.granules & ~watched_.get_members(page)).none());
   });
@@ -69,6 +69,14 @@ void Detector::add_segment(const Accessor& accessor, std::span<const PageAccess>
                            const SegmentAccesses* memoized_accesses,
                            std::span<const WatchedAccess> watched_accesses) {
   for (const WatchedAccess& access : watched_accesses) report_access(accessor, access);
+  // The summaries of a memoized segment have real addresses.
+  if (memoized_accesses != nullptr && processes_.is_child_selected()) [[unlikely]] {
+    expanded_accesses_.clear();
+    std::exchange(memoized_accesses, nullptr)->for_each_access([&](const PageAccess& access) {
+      expanded_accesses_.push_back(access);
+    });
+    accesses = expanded_accesses_;
+  }
   // An annotation that ignores races does not make the accesses of monitored code switch points.
   const bool ignores_reads =
       ignore_depths_[accessor.thread] > 0 && monitor_marking == MonitorMarking::kOff;
@@ -105,7 +113,7 @@ void Detector::report_access(const Accessor& accessor, const WatchedAccess& watc
   RaceReporter::Access access{watched_access, accessor.thread, accessor.time,
                               accessor.fenced_write};
   if (FrameMarks::is_event(access.kind)) return frame_marks_.add_event(access, watched_);
-  if (is_heap_address(access.range.begin)) {
+  if (is_heap_address(access.range.begin) && !processes_.is_inherited(access.range.begin)) {
     allocations_.add_access(accessor.thread, watched_access, watched_);
   }
   if (access.kind == AccessKind::kReadAfterReturn) access.kind = AccessKind::kRead;
@@ -118,7 +126,7 @@ void Detector::report_access(const Accessor& accessor, const WatchedAccess& watc
     access.ignores_races = is_atomic_access(access.kind);
   }
   const uint64_t address = access.range.begin;
-  const std::optional<ThreadId> owner = find_other_owner(accessor.thread, address);
+  const std::optional<ThreadId> owner = find_stack_owner(accessor.thread, address);
   const std::optional<FrameMarks::Mark> mark = frame_marks_.find_first_mark(access.range, watched_);
   const bool is_marked = mark && (owner ? is_dead_address(*owner, mark->address)
                                         : frame_marks_.is_in_stack(*mark, access.stack_index));
@@ -134,7 +142,7 @@ void Detector::report_access(const Accessor& accessor, const WatchedAccess& watc
 void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, AddressRange range,
                                  const Context& context) {
   const ThreadId thread = accessor.thread;
-  if (WordAccess::can_represent(range) && monitor_ == nullptr) [[likely]] {
+  if (WordAccess::can_represent(range) && monitor_ == nullptr && !processes_.is_child_selected()) [[likely]] {
     const WordAccess word_access(kind, range);
     const PageAccess access = word_access.to_page_access();
     memory_.note_checked_access(access);
@@ -146,7 +154,7 @@ void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, Addr
     filter_lines(accessor, kind, range);
   }
   if (!watched_.empty()) add_watched_access(accessor, kind, range, context);
-  if (get_dead_range(thread, &context).contains(range.begin)) [[unlikely]] {
+  if (get_dead_range(get_thread_area(thread, context), &context).contains(range.begin)) [[unlikely]] {
     check_access_below_stack_pointer(thread, kind, range, context);
   }
 }
@@ -184,15 +192,50 @@ void Detector::add_kernel_access(const Accessor& accessor, bool is_write, Addres
 void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, AddressRange range,
                               const Context& context) {
   const PageRange pages{range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize};
-  if (kind == AccessKind::kAllocate) filter_.set_pages_freed(pages, false);
+  if (kind == AccessKind::kAllocate) set_pages_freed(pages, false);
   // An allocation is a write too: an unordered access is a use after free in another order.
   const PageAccess access{pages.begin,
                           kind == AccessKind::kUseAfterFree ? kind : AccessKind::kWrite,
                           {kAllBits},
                           pages.size()};
   filter_host_access(accessor, access);
-  if (kind == AccessKind::kFree) filter_.set_pages_freed(pages, true);
+  if (kind == AccessKind::kFree) set_pages_freed(pages, true);
   add_watched_access(accessor, kind, range, context);
+}
+
+void Detector::set_pages_freed(PageRange pages, bool is_freed) {
+  canonical_pages_.for_each_part(
+      {.page = pages.begin, .page_count = pages.size()},
+      [&](const PageAccess& part) { filter_.set_pages_freed(part.get_pages(), is_freed); });
+}
+
+void Detector::copy_process(ProcessId child) {
+  for (const AddressRange& range : processes_.get_inherited_ranges(child)) {
+    const PageRange pages{range.begin / kPageSize, range.end / kPageSize};
+    canonical_pages_.for_each_part(
+        {.page = pages.begin, .page_count = pages.size()}, [&](const PageAccess& part) {
+          get_freed_memory().copy_freed_bytes(part.get_pages(), [&](uint64_t page) {
+            return canonical_pages_.get_canonical_page(child, canonical_pages_.get_real_page(page));
+          });
+        });
+  }
+  for (const auto& [page, granules] : watched_.get_granules_by_page()) {
+    if (!processes_.is_inherited(child, page * kPageSize)) continue;
+    reporter_.copy_invalidations(page, child);
+    frame_marks_.copy_marks(page, child);
+  }
+}
+
+inline std::optional<ThreadId> Detector::find_stack_owner(ThreadId accessor,
+                                                          uint64_t address) const {
+  const std::optional<ThreadId> area = find_other_owner(accessor, address);
+  if (!area || !processes_.is_child_selected()) return area;
+  // The areas of the parent's other threads are plain memory, and that of the first thread is
+  // unused.
+  const ThreadId first = processes_.get_selected();
+  if (*area == processes_.get_area(first))
+    return accessor != first ? std::optional(first) : std::nullopt;
+  return *area != first && processes_.get_process(*area) == first ? area : std::nullopt;
 }
 
 const GranuleAllocation* Detector::find_allocation(uint64_t address) {
@@ -210,7 +253,9 @@ const GranuleAllocation* Detector::find_allocation(uint64_t address) {
 
 // The pattern alone proves nothing, since the program may have stored it.
 void Detector::check_initialization(ThreadId thread, AddressRange range, const Context& context) {
-  if (!is_heap_address(range.begin) || range.begin % range.size() != 0) return;
+  if (!is_heap_address(range.begin) || range.begin % range.size() != 0 ||
+      processes_.is_inherited(range.begin))
+    return;
   const uint16_t mask = AllocationHistory::get_byte_mask(range);
   if ((allocations_.get_allocation(range.begin).written_bytes & mask) != 0 ||
       find_allocation(range.begin) == nullptr) {
@@ -259,14 +304,15 @@ void Detector::filter_host_access(const Accessor& accessor, const PageAccess& ac
 
 void Detector::filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses) {
   if (monitor_ != nullptr) monitor_->add_instrumented_accesses(accessor, accesses);
-  if (!memory_.is_predicted()) filter_.add_accesses(accessor, accesses);
+  if (!memory_.is_predicted())
+    filter_.add_accesses(accessor, canonical_pages_.convert_accesses(accesses));
   filter_stack_accesses(accessor.thread, accesses);
   if (!filter_.get_suspects().empty()) collect_suspects();
 }
 
 void Detector::filter_stack_accesses(ThreadId thread, std::span<const PageAccess> accesses) {
   for (const PageAccess& access : accesses) {
-    if (const auto owner = find_other_owner(thread, access.page * kPageSize)) {
+    if (const auto owner = find_stack_owner(thread, access.page * kPageSize)) {
       filter_stack_access(*owner, access);
     }
   }
@@ -297,7 +343,8 @@ void Detector::filter_memoized_stack_accesses(ThreadId thread, const SegmentAcce
 
 void Detector::collect_suspects() {
   for (const auto& [pages, granules] : filter_.get_suspects()) {
-    for (uint64_t page = pages.begin; page < pages.end; ++page) {
+    for (uint64_t canonical = pages.begin; canonical < pages.end; ++canonical) {
+      const uint64_t page = canonical_pages_.get_real_page(canonical);
       // The system libraries protect their own data by atomics that are not instrumented.
       if (is_in_system_library(page * kPageSize)) continue;
       unwatched_suspects_.insert(page, granules & ~watched_.get_members(page));
@@ -328,7 +375,8 @@ void Detector::filter_stack_access(ThreadId owner, const PageAccess& access) {
 AddressRange Detector::find_dead_range(ThreadId owner, const Context* context) const {
   const ThreadId successor = areas_[owner].tls_successor;
   const bool is_tls_reused = successor != 0 && find_context_(successor) != nullptr;
-  return is_tls_reused ? get_stack_range(owner) : get_dead_range(owner, context);
+  const ThreadId area = processes_.get_area(owner);
+  return is_tls_reused ? get_stack_range(area) : get_dead_range(area, context);
 }
 
 bool Detector::is_dead_address(ThreadId owner, uint64_t address) {
@@ -338,7 +386,7 @@ bool Detector::is_dead_address(ThreadId owner, uint64_t address) {
       has_shared_stack(owner) ? areas_[owner].frames : stacks_.find_live_frames(owner, *context);
   const auto contains_address = [&](AddressRange variable) { return variable.contains(address); };
   if (frames == nullptr) return false;
-  if (contains_address({get_stack_range(owner).begin, frames->program_stack_pointer})) {
+  if (contains_address({get_stack_range(owner, *context).begin, frames->program_stack_pointer})) {
     return stacks_.is_dead_below_frames(owner, *context, frames);
   }
   return std::ranges::any_of(frames->ended_variables, contains_address);
@@ -357,7 +405,8 @@ void Detector::update_frames(ThreadId thread, const Context& context) {
 
 void Detector::check_ended_thread(ThreadId thread) {
   const Context& context = *find_context_(thread);
-  check_lifetime_end(thread, areas_[thread], get_dead_range(thread, nullptr), context);
+  check_lifetime_end(thread, areas_[thread], get_dead_range(processes_.get_area(thread), nullptr),
+                     context);
   if (const ThreadId source = context.tls_source_thread; source != 0) {
     check_lifetime_end(thread, areas_[source],
                        {get_stack_range(source).end, get_thread_pointer(source)}, context);
@@ -372,7 +421,9 @@ void Detector::check_lifetime_end(ThreadId owner, const ThreadArea& area, Addres
   for (AddressRange rest = range; rest.size() != 0;) {
     const PageAccess access = take_page_access(AccessKind::kWrite, rest, undo_log_);
     memory_.note_checked_access(access);
-    if (!memory_.is_predicted()) filter_.check_access(owner, access);
+    if (memory_.is_predicted()) continue;
+    canonical_pages_.for_each_part(
+        access, [&](const PageAccess& part) { filter_.check_access(owner, part); });
   }
   collect_suspects();
   if (watched_.empty()) return;

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "runtime/host/detect/allocation_history.h"
+#include "runtime/host/detect/canonical_pages.h"
 #include "runtime/host/detect/frame_marks.h"
 #include "runtime/host/detect/race_filter.h"
 #include "runtime/host/detect/race_reporter.h"
@@ -25,12 +26,13 @@ class Detector {
   using AccessHandler = std::function<void(const WatchedAccess&, const StackTable::KnownTrace&)>;
 
   Detector(UndoLog& undo_log, const HappensBefore& happens_before, ContextLookup find_context,
-           GuestMemory& memory)
+           GuestMemory& memory, const ProcessTable& processes)
       : undo_log_(undo_log),
         find_context_(std::move(find_context)),
         memory_(memory),
+        processes_(processes),
         filter_(undo_log, happens_before),
-        reporter_(undo_log, happens_before, stacks_.get_table()) {}
+        reporter_(undo_log, happens_before, stacks_.get_table(), processes) {}
 
   StackReader& get_stack_reader() { return stacks_; }
 
@@ -91,7 +93,7 @@ class Detector {
 
   // Whether another thread has accessed the stack of `thread`.
   bool has_shared_stack(ThreadId thread) const {
-    return areas_[thread].lowest_shared_address < get_stack_range(thread).end;
+    return areas_[thread].lowest_shared_address < get_stack_range(processes_.get_area(thread)).end;
   }
   // At the end of the last segment of `thread`, or null unless has_shared_stack holds.
   const LiveFrames* get_shared_frames(ThreadId thread) const { return areas_[thread].frames; }
@@ -106,6 +108,8 @@ class Detector {
     undo_log_.modify(areas_[thread]) = {};
     undo_log_.modify(ignore_depths_[thread]) = 0;
   }
+  // The new process `child` inherits the selected one's invalid memory, and none of its accesses.
+  void copy_process(ProcessId child);
   // The TLS of the ended thread `donor` is live again until `successor` ends.
   void transfer_tls(ThreadId donor, ThreadId successor) {
     undo_log_.modify(areas_[donor]).tls_successor = successor;
@@ -146,6 +150,9 @@ class Detector {
   void check_lifetime_end(ThreadId owner, const ThreadArea& area, AddressRange range,
                           const Context& context);
   void collect_suspects();
+  // As find_other_owner, among the threads of the selected process.
+  std::optional<ThreadId> find_stack_owner(ThreadId accessor, uint64_t address) const;
+  void set_pages_freed(PageRange pages, bool is_freed);
   // Stops a debugger at `context` if `add_findings` adds one.
   void report_findings(const Context& context, auto add_findings);
   void report_access(const Accessor& accessor, const WatchedAccess& watched_access);
@@ -164,12 +171,15 @@ class Detector {
   UndoLog& undo_log_;
   const ContextLookup find_context_;
   GuestMemory& memory_;
+  const ProcessTable& processes_;
+  CanonicalPages canonical_pages_{processes_};
+  std::vector<PageAccess> expanded_accesses_;  // Of a memoized segment of a child.
   AccessHandler access_handler_;
   ConflictMonitor* monitor_ = nullptr;
   StackReader stacks_{memory_};
   RaceFilter filter_;
   RaceReporter reporter_;
-  FrameMarks frame_marks_{undo_log_, stacks_.get_table()};
+  FrameMarks frame_marks_{undo_log_, stacks_.get_table(), processes_};
   std::array<int64_t, kMaxThreadCount> ignore_depths_{};
   std::array<ThreadArea, kMaxThreadCount> areas_;
   GranuleSet watched_;

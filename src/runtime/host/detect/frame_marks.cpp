@@ -11,7 +11,8 @@ void FrameMarks::add_event(const WatchedAccess& event, const GranuleSet& watched
           : 2 * event.stack_index + (event.kind == AccessKind::kFrameRedZone ? 1 : 0);
   watched.for_each_part(event.range, [&](AddressRange part) {
     for (uint64_t address = part.begin; address < part.end;) {
-      BlockMarks& marks = undo_log_.modify(blocks_by_number_[address / kBlockSize]);
+      BlockMarks& marks =
+          undo_log_.modify(blocks_by_number_[processes_.get_key(address) / kBlockSize]);
       const uint64_t end = std::min(part.end, align_up(address + 1, kBlockSize));
       for (; address < end; ++address) marks[address % kBlockSize] = code;
     }
@@ -24,12 +25,23 @@ std::optional<FrameMarks::Mark> FrameMarks::find_first_mark(AddressRange range,
   if (!kThreadAreas.get_range().contains(range.begin)) return mark;
   watched.for_each_part(range, [&](AddressRange part) {
     for (uint64_t address = part.begin; address < part.end && !mark; ++address) {
-      const BlockMarks* marks = blocks_by_number_.find_value(address / kBlockSize);
+      const BlockMarks* marks =
+          blocks_by_number_.find_value(processes_.get_key(address) / kBlockSize);
       const uint32_t code = marks != nullptr ? (*marks)[address % kBlockSize] : 0;
       if (code != 0) mark = Mark{address, code / 2, code % 2 != 0};
     }
   });
   return mark;
+}
+
+void FrameMarks::copy_marks(uint64_t page, ProcessId child) {
+  const uint64_t source = processes_.get_key(page * kPageSize) / kBlockSize;
+  const uint64_t destination = processes_.get_key(child, page * kPageSize) / kBlockSize;
+  for (uint64_t index = 0; index < kPageSize / kBlockSize; ++index) {
+    if (const BlockMarks* marks = blocks_by_number_.find_value(source + index)) {
+      undo_log_.modify(blocks_by_number_[destination + index]) = *marks;
+    }
+  }
 }
 
 bool FrameMarks::is_in_stack(const Mark& mark, uint32_t stack_index) const {

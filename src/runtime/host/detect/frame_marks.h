@@ -8,6 +8,7 @@
 
 #include "runtime/host/detect/granule_set.h"
 #include "runtime/host/detect/stack_table.h"
+#include "runtime/host/support/process_table.h"
 #include "runtime/host/support/undo_log.h"
 
 namespace heddle::runtime {
@@ -20,11 +21,14 @@ class FrameMarks {
     bool is_red_zone;
   };
 
-  FrameMarks(UndoLog& undo_log, const StackTable& stacks) : undo_log_(undo_log), stacks_(stacks) {}
+  FrameMarks(UndoLog& undo_log, const StackTable& stacks, const ProcessTable& processes)
+      : undo_log_(undo_log), stacks_(stacks), processes_(processes) {}
 
   static bool is_event(AccessKind kind) { return kind >= AccessKind::kScopeEnd; }
   void add_event(const WatchedAccess& event, const GranuleSet& watched);
   std::optional<Mark> find_first_mark(AddressRange range, const GranuleSet& watched);
+  // Gives the new process `child` the selected one's marks of `page`.
+  void copy_marks(uint64_t page, ProcessId child);
   // Returns whether a stack of the mark's thread still has the mark's frame. An exception or a
   // switch of contexts can leave a frame without removing its marks.
   bool is_in_stack(const Mark& mark, uint32_t stack_index) const;
@@ -36,6 +40,7 @@ class FrameMarks {
 
   UndoLog& undo_log_;
   const StackTable& stacks_;
+  const ProcessTable& processes_;
   StableMap<BlockMarks> blocks_by_number_;
 };
 

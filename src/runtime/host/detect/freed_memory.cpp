@@ -72,6 +72,25 @@ Granules FreedMemory::find_freed_granules(uint64_t page) {
   return freed != nullptr ? freed->find_common_granules({kAllBits}) : Granules{};
 }
 
+void FreedMemory::copy_freed_bytes(PageRange pages,
+                                   const std::function<uint64_t(uint64_t)>& get_destination) {
+  freed_pages_.for_each_member(pages, [&](uint64_t page) {
+    const uint64_t destination = get_destination(page);
+    set_pages_freed({destination, destination + 1}, true);
+  });
+  for_each_region(pages, [&](uint64_t region, uint64_t region_pages) {
+    const RegionRecord* record = regions_.find_element(region);
+    for_each_page(
+        region, record != nullptr ? record->pages_with_frees & region_pages : 0,
+        [&](uint64_t page) {
+          if (const FreedBytes* freed = find_freed_bytes(page)) {
+            apply_event(
+                {get_destination(page), AccessKind::kFree, {kAllBits, freed->masks.data()}});
+          }
+        });
+  });
+}
+
 void FreedMemory::apply_each_deferred_segment() {
   for (uint32_t index = deferred_.applied_count; index < deferred_.count; ++index) {
     runs_.add_operation(index, deferred_segments_[index].hash, true);

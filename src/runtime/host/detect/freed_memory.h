@@ -7,6 +7,7 @@
 
 #include <vector>
 
+#include <functional>
 #include "runtime/host/detect/freed_bytes.h"
 #include "runtime/host/detect/page_bitmap.h"
 #include "runtime/host/shadow/segment_accesses.h"
@@ -49,6 +50,8 @@ class FreedMemory {
   // next call.
   const FreedBytes* find_freed_bytes(uint64_t page);
   Granules find_freed_granules(uint64_t page);
+  // Gives the page get_destination(page), which has no freed bytes, those of each of `pages`.
+  void copy_freed_bytes(PageRange pages, const std::function<uint64_t(uint64_t)>& get_destination);
   void apply_deferred_segments() {
     if (deferred_.applied_count != deferred_.count) apply_each_deferred_segment();
   }

@@ -21,7 +21,7 @@ class GuestMemory {
   virtual void load_memory(AddressRange range) = 0;
 
   static AddressRange get_used_stack(ThreadId thread, const Context& context) {
-    const AddressRange stack = get_stack_range(thread);
+    const AddressRange stack = get_stack_range(thread, context);
     return {context.rsp, stack.contains(context.rsp) ? stack.end : context.rsp + kMebibyte};
   }
   void load_stack(ThreadId thread, const Context& context) {

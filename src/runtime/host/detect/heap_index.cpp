@@ -62,7 +62,7 @@ const std::vector<HeapBlock>& HeapIndex::list_appended_blocks(const ThreadRegion
 std::optional<HeapBlock> HeapIndex::find_block(uint64_t address) {
   for (const ThreadRegion& region : kAppendedRegions) {
     const uint64_t thread = region.get_slot_index(address);
-    if (thread >= thread_count_) continue;
+    if (thread >= kMaxThreadCount || !threads_.contains(thread)) continue;
     std::optional<HeapBlock> block;
     if (BlockPool::is_block_of_thread(address, thread)) {
       const BlockPool pool(thread, (address % kHeaps.slot_size - kPoolsOffset) / kPoolSize);
@@ -82,7 +82,7 @@ std::optional<HeapBlock> HeapIndex::find_block(uint64_t address) {
 
 std::vector<HeapBlock> HeapIndex::list_blocks() {
   std::vector<HeapBlock> blocks;
-  for (ThreadId thread = 0; thread < thread_count_; ++thread) {
+  for (ThreadId thread : threads_) {
     for (uint32_t size_class = 0; size_class < kPooledClassCount; ++size_class) {
       const BlockPool pool(thread, size_class);
       const uint32_t slot_count =

@@ -24,8 +24,8 @@ struct HeapBlock {
 
 class HeapIndex {
  public:
-  HeapIndex(GuestMemory& memory, uint32_t thread_count)
-      : memory_(memory), thread_count_(thread_count) {}
+  // It covers the heaps of `threads`.
+  HeapIndex(GuestMemory& memory, const ThreadSet& threads) : memory_(memory), threads_(threads) {}
 
   // Returns the block whose bytes contain `address`, which may be any number.
   std::optional<HeapBlock> find_block(uint64_t address);
@@ -44,7 +44,7 @@ class HeapIndex {
   const std::vector<HeapBlock>& list_appended_blocks(const ThreadRegion& region, ThreadId thread);
 
   GuestMemory& memory_;
-  const uint32_t thread_count_;
+  const ThreadSet threads_;
   std::map<uint64_t, std::vector<HeapBlock>> appended_blocks_by_slot_;
 };
 

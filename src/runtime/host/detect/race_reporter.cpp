@@ -68,8 +68,8 @@ void for_each_watched_word(AddressRange range, const GranuleSet& watched, auto v
 }  // namespace
 
 RaceReporter::RaceReporter(UndoLog& undo_log, const HappensBefore& happens_before,
-                           const StackTable& stacks)
-    : undo_log_(undo_log), happens_before_(happens_before), stacks_(stacks) {
+                           const StackTable& stacks, const ProcessTable& processes)
+    : undo_log_(undo_log), happens_before_(happens_before), stacks_(stacks), processes_(processes) {
   constexpr uint64_t kStreamSize = 272;
   for (uint64_t address : guest_configuration.standard_streams) {
     ignore_range({address, address + kStreamSize});
@@ -84,7 +84,7 @@ void RaceReporter::resume_after_rollback() {
 }
 
 inline RaceReporter::WordHistory& RaceReporter::get_history(uint64_t word_address) {
-  const uint64_t word_number = word_address / sizeof(uint64_t);
+  const uint64_t word_number = processes_.get_key(word_address) / sizeof(uint64_t);
   return blocks_by_number_[word_number / kWordsPerBlock][word_number % kWordsPerBlock];
 }
 
@@ -101,6 +101,24 @@ void RaceReporter::update_accesses(WordHistory& history, uint8_t byte_mask, auto
     if (end->byte_mask != 0) ++end;
   }
   history.size = end - history.elements;
+}
+
+void RaceReporter::copy_invalidations(uint64_t page, ProcessId child) {
+  constexpr uint64_t kBlockSize = kWordsPerBlock * sizeof(uint64_t);
+  for (uint64_t address = page * kPageSize; address < (page + 1) * kPageSize;
+       address += kBlockSize) {
+    const HistoryBlock* block =
+        blocks_by_number_.find_value(processes_.get_key(address) / kBlockSize);
+    for (uint64_t word = 0; block != nullptr && word < kWordsPerBlock; ++word) {
+      for (const WordAccess& access : (*block)[word].get_accesses()) {
+        if (!is_invalidation(access.kind)) continue;
+        WordHistory& copy =
+            blocks_by_number_[processes_.get_key(child, address) / kBlockSize][word];
+        update_accesses(copy, 0, [](WordAccess& /*earlier*/) {});
+        copy.elements[copy.size++] = access;
+      }
+    }
+  }
 }
 
 void RaceReporter::ignore_range(AddressRange range) {

@@ -11,6 +11,7 @@
 #include "runtime/host/detect/granule_set.h"
 #include "runtime/host/detect/happens_before.h"
 #include "runtime/host/detect/stack_table.h"
+#include "runtime/host/support/process_table.h"
 #include "runtime/host/support/stable_map.h"
 
 namespace heddle::runtime {
@@ -35,7 +36,8 @@ class RaceReporter {
     bool ignores_races = false;  // Only an access to invalid memory is a finding.
   };
 
-  RaceReporter(UndoLog& undo_log, const HappensBefore& happens_before, const StackTable& stacks);
+  RaceReporter(UndoLog& undo_log, const HappensBefore& happens_before, const StackTable& stacks,
+               const ProcessTable& processes);
 
   // Forgets the findings that the undo log has rolled back.
   void resume_after_rollback();
@@ -52,6 +54,8 @@ class RaceReporter {
   // Adds at most one finding per `kind` and stack. That stack becomes the one of `site`.
   void add_single_finding(Outcome kind, std::string message, uint32_t stack_index,
                           runtime_api::FindingSite site);
+  // Gives the new process `child` the selected one's frees and red zones in `page`.
+  void copy_invalidations(uint64_t page, ProcessId child);
   // The variables of `owner` in `range` have ended.
   void add_lifetime_end(ThreadId owner, AddressRange range, const GranuleSet& watched);
 
@@ -125,6 +129,7 @@ class RaceReporter {
   const HappensBefore& happens_before_;
   const IgnoredRange* ignored_ranges_ = nullptr;
   const StackTable& stacks_;
+  const ProcessTable& processes_;
   StableMap<HistoryBlock> blocks_by_number_;
   std::vector<runtime_api::RawFinding> findings_;
   // A key has the groups of a finding's two stacks.

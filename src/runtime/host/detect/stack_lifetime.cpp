@@ -4,14 +4,15 @@
 
 namespace heddle::runtime {
 
-bool is_whole_trace(ThreadId thread, const StackTrace& trace) {
-  return trace.stack_pointers.back() == get_stack_range(thread).end;
+bool is_whole_trace(ThreadId area, const StackTrace& trace) {
+  return trace.stack_pointers.back() == get_stack_range(area).end;
 }
 
 bool unwinds_to_stack_end(ThreadId thread, const Context& context) {
   constexpr uint64_t kMinFrameSize = 16;
-  const StackTrace trace = unwind_stack(context, get_stack_range(thread).size() / kMinFrameSize);
-  return !trace.addresses.empty() && is_whole_trace(thread, trace) &&
+  const StackTrace trace =
+      unwind_stack(context, get_stack_range(thread, context).size() / kMinFrameSize);
+  return !trace.addresses.empty() && is_whole_trace(get_thread_area(thread, context), trace) &&
          std::ranges::is_sorted(trace.stack_pointers);
 }
 

@@ -17,17 +17,18 @@ constexpr std::optional<ThreadId> find_other_owner(ThreadId accessor, uint64_t a
   return owner;
 }
 
-// `context` is where `thread` is suspended, or null if it has ended. A thread is suspended in a
-// call, so its red zone is unused. On another stack, such as a coroutine's, its depth is unknown.
-constexpr AddressRange get_dead_range(ThreadId thread, const Context* context) {
-  const AddressRange stack = get_stack_range(thread);
-  if (context == nullptr) return {stack.begin, get_thread_pointer(thread)};
+// `context` is where the thread in `area` is suspended, or null if it has ended. A thread is
+// suspended in a call, so its red zone is unused. On another stack, such as a coroutine's, its
+// depth is unknown.
+constexpr AddressRange get_dead_range(ThreadId area, const Context* context) {
+  const AddressRange stack = get_stack_range(area);
+  if (context == nullptr) return {stack.begin, get_thread_pointer(area)};
   return {stack.begin, stack.contains(context->rsp - 1) ? context->rsp : stack.begin};
 }
 
 // Returns false if `trace` is truncated, or is on a coroutine's stack. That may be a local array of
-// `thread`, with live frames below it.
-bool is_whole_trace(ThreadId thread, const StackTrace& trace);
+// the thread in `area`, with live frames below it.
+bool is_whole_trace(ThreadId area, const StackTrace& trace);
 // Returns whether the trace of `context` is whole without a limit on its length. This is slow.
 bool unwinds_to_stack_end(ThreadId thread, const Context& context);
 

@@ -49,7 +49,7 @@ uint32_t StackReader::find_stack_index(ThreadId thread, const Context& context) 
 }
 
 const LiveFrames* StackReader::find_live_frames(ThreadId thread, const Context& context) {
-  if (!get_stack_range(thread).contains(context.rsp - 1)) return nullptr;
+  if (!get_stack_range(thread, context).contains(context.rsp - 1)) return nullptr;
   return to_pointer<const LiveFrames>(memory_.evaluate_query(
       ~hash_words(context), [&] { return to_address(read_live_frames(thread, context)); }));
 }
@@ -96,10 +96,12 @@ const LiveFrames* StackReader::read_live_frames(ThreadId thread, const Context& 
   const StackTable::KnownTrace& longest = innermost.trace.addresses.size() == kMaxFrameCount
                                               ? read_trace(deep_table_, thread, context)
                                               : innermost;
-  const bool is_truncated = longest.trace.addresses.size() == kMaxLiveFrameCount &&
-                            get_stack_range(thread).contains(innermost.trace.stack_pointers.back());
+  const bool is_truncated =
+      longest.trace.addresses.size() == kMaxLiveFrameCount &&
+      get_stack_range(thread, context).contains(innermost.trace.stack_pointers.back());
   const auto& [trace, index, is_retained, frame_pointers] = is_truncated ? innermost : longest;
-  if (!is_retained || (!is_truncated && !is_whole_trace(thread, trace))) return nullptr;
+  if (!is_retained || (!is_truncated && !is_whole_trace(get_thread_area(thread, context), trace)))
+    return nullptr;
   const std::span<const AddressRange> variables = ended_scopes_.list_variables(trace);
   for (uint64_t key = hash_bytes(variables.data(), variables.size_bytes(), to_address(&trace));;
        ++key) {

@@ -4,7 +4,7 @@ namespace heddle::runtime {
 namespace {
 
 uint64_t& get_cell_mask(SyncState& sync, uint64_t address) {
-  return sync.cell_masks[address / kLineSize];
+  return sync.cell_masks[sync.processes.get_key(address) / kLineSize];
 }
 
 // Reduces the cell at `address` to `size` bytes. The remainder becomes a cell with the same
@@ -57,10 +57,11 @@ std::span<SyncObject*> list_atomic_cells(SyncState& sync, AddressRange range, Ce
 
 void acquire_atomic_cells(SyncState& sync, ThreadId thread, AddressRange range) {
   for (uint64_t line = range.begin / kLineSize; line * kLineSize < range.end; ++line) {
-    const uint64_t* mask = sync.cell_masks.find_value(line);
+    const uint64_t* mask =
+        sync.cell_masks.find_value(sync.processes.get_key(line * kLineSize) / kLineSize);
     for_each_bit(mask != nullptr ? *mask : 0, [&](uint64_t offset) {
       const uint64_t address = line * kLineSize + offset;
-      const SyncObject* object = sync.objects.find_value(address);
+      const SyncObject* object = sync.objects.find_value(sync.processes.get_key(address));
       if (range.contains(address) && object != nullptr && object->cell.size != 0) {
         sync.acquire_clock(thread, object->clock);
       }

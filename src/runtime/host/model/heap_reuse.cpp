@@ -24,7 +24,7 @@ void HeapReuse::begin_first_creation(ThreadId thread) {
 void HeapReuse::apply_next_deviation(ThreadId thread) {
   ThreadSet indexes;
   ThreadSet sampled_indexes;
-  for (ThreadId donor = 0; donor < sync_.thread_count; ++donor) {
+  for (ThreadId donor : sync_.processes.get_selected_threads()) {
     indexes.insert(donor + 1);
     const uint64_t freed_classes =
         single_frees_.threads[donor].freed_classes | bulk_frees_.threads[donor].freed_classes;
@@ -61,7 +61,7 @@ uint64_t HeapReuse::offer_donors(const DonorTable& table, ThreadId thread, uint6
   uint64_t offered_classes = 0;
   for_each_bit(classes & table.all_freed_classes, [&](uint64_t size_class) {
     const std::optional<ThreadId> donor = table.find_donor(thread, size_class);
-    if (!donor) return;
+    if (!donor || !sync_.processes.get_selected_threads().contains(*donor)) return;
     offered_indexes_.insert(*donor + 1);
     offered_classes |= uint64_t{1} << size_class;
   });

@@ -54,15 +54,17 @@ Word execute_call(Operation& operation) {
     case KernelCommand::kCountThreads:
       return sync.thread_count;
     case KernelCommand::kResetStream:
-      sync.stream_calls.reset_stream(operation.request.object, operation.thread);
+      sync.stream_calls.reset_stream(sync.processes.get_key(operation.request.object),
+                                     operation.thread);
       return 0;
     case KernelCommand::kUseStream:
-      return sync.stream_calls.add_call({.stream_address = operation.request.object,
-                                         .thread = operation.thread,
-                                         .step = sync.deviations.get_step(),
-                                         .is_exposed = operand != 0,
-                                         .is_step = !operation.request.header.is_silent,
-                                         .is_alone = sync.unfinished_threads.size() == 1});
+      return sync.stream_calls.add_call(
+          {.stream_address = sync.processes.get_key(operation.request.object),
+           .thread = operation.thread,
+           .step = sync.deviations.get_step(),
+           .is_exposed = operand != 0,
+           .is_step = !operation.request.header.is_silent,
+           .is_alone = sync.unfinished_threads.size() == 1});
     case KernelCommand::kCall:
     case KernelCommand::kUpdateCount:
       return 0;

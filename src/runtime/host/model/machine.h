@@ -7,6 +7,7 @@
 
 #include "runtime/host/detect/guest_memory.h"
 #include "runtime/host/model/page_aliases.h"
+#include "runtime/host/model/process_memory.h"
 #include "runtime/host/support/hash.h"
 
 namespace heddle::runtime {
@@ -92,7 +93,7 @@ class Machine : public GuestMemory {
 
   // `context` is where the thread's last segment ended. Returns 0 for a stack other than its own.
   uint64_t hash_stack_top(ThreadId thread, const Context& context) {
-    const AddressRange stack = get_stack_range(thread);
+    const AddressRange stack = get_stack_range(thread, context);
     if (!stack.contains(context.rsp)) return 0;
     return hash_memory({context.rsp, std::min(stack.end, context.rsp + kStackTopBytes)});
   }
@@ -119,6 +120,9 @@ class Machine : public GuestMemory {
 
   // Called before a thread's stack and TLS are first used.
   virtual void prepare_thread(ThreadId thread) = 0;
+
+  // Only a schedule that forks calls this.
+  virtual SwitchableMemory& get_switchable_memory() = 0;
 
   // The accesses of a segment and the objects of operations have canonical addresses.
   PageAliases& get_aliases() { return aliases_; }

@@ -58,7 +58,10 @@ Word lock_mutex(Operation& operation) {
 
 Word unlock_mutex(Operation& operation) {
   LockState lock = LockState::decode(operation.state);
-  if (!lock.is_held_by(operation.thread)) {
+  const bool is_inherited = lock.owner != 0 && lock.is_valid(operation.sync) &&
+                            !is_owner_checked(operation) && !is_robust(operation) &&
+                            operation.is_inherited_from(lock.owner - 1);
+  if (!lock.is_held_by(operation.thread) && !is_inherited) {
     if (!lock.is_valid(operation.sync)) return operation.reject_usage(kInvalidMutexMessage);
     // A silent unlock is part of a condition wait, which reports the error itself.
     if (!is_owner_checked(operation) && !is_robust(operation) &&

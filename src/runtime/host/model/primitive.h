@@ -26,6 +26,13 @@ struct Operation {
     return request.header.is_cancellable && sync.cancelled_threads.contains(thread) &&
            !sync.woken_threads.contains(thread);
   }
+  // Whether the object is a child's copy of a lock that a thread of another process has held at the
+  // fork. A handler of pthread_atfork may unlock it.
+  bool is_inherited_from(ThreadId owner) const {
+    return sync.processes.is_inherited(request.object) &&
+           !sync.processes.get_selected_threads().contains(owner);
+  }
+
   // Returns the reply of an operation that the program must not make.
   Word reject_usage(const char* message) {
     usage_error = message;
@@ -77,7 +84,7 @@ struct LockState {
 };
 
 // Returns the number of the thread that `parent` creates next, or ThreadSet::kEnd if none is free.
-ThreadId choose_thread_number(SyncState& sync, ThreadId parent);
+ThreadId choose_thread_number(SyncState& sync, ThreadId parent, ThreadRole role);
 
 // Moves `threads` from the waiters of `object` to the woken threads.
 void wake_threads(SyncState& sync, SyncObject& object, ThreadSet threads);

@@ -59,11 +59,15 @@ Word lock_exclusive(Operation& operation) {
 Word unlock_read_write_lock(Operation& operation) {
   LockState lock = LockState::decode(operation.state);
   uint64_t& held_read_lock_count = get_held_read_lock_count(operation);
-  if (lock.is_held_by(operation.thread)) {
+  const bool is_valid = lock.is_valid(operation.sync);
+  if (lock.is_held_by(operation.thread) ||
+      (lock.owner != 0 && is_valid && operation.is_inherited_from(lock.owner - 1))) {
     lock.owner = 0;
     operation.release_object();
-  } else if (lock.count != 0 && held_read_lock_count != 0) {
-    --operation.sync.undo_log.modify(held_read_lock_count);
+  } else if (lock.count != 0 &&
+             (held_read_lock_count != 0 ||
+              (is_valid && operation.sync.processes.is_inherited(operation.request.object)))) {
+    if (held_read_lock_count != 0) --operation.sync.undo_log.modify(held_read_lock_count);
     --lock.count;
     operation.sync.happens_before.release_clock(operation.thread, operation.object.shared_clock);
   } else {

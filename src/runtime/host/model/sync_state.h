@@ -59,7 +59,22 @@ struct SyncState {
       : machine(machine), undo_log(undo_log), happens_before(happens_before) {}
 
   // `address` is a guest address, or a thread number for the object that a join acquires.
-  SyncObject& get_object(uint64_t address) { return objects[address]; }
+  SyncObject& get_object(uint64_t address) { return objects[processes.get_key(address)]; }
+  // As above, in the process of `thread` instead of the selected one.
+  SyncObject& get_object(ThreadId thread, uint64_t address) {
+    return objects[processes.get_key(processes.get_process(thread), address)];
+  }
+
+  // As Machine::probe_word, in the process of `thread`.
+  bool probe_word(ThreadId thread, uint64_t address, uint32_t size, Word& value) {
+    if (!process_memory.is_tracking() ||
+        process_memory.find_inheritance({address, address + size}) != Inheritance::kCopied)
+        [[likely]] {
+      return machine.probe_word(address, size, value);
+    }
+    const ProcessMemory::Scope scope(process_memory, thread);
+    return machine.probe_word(address, size, value);
+  }
 
   // For synchronization by anything but an atomic operation or a fence.
   void acquire_clock(ThreadId thread, const VectorClock& source) {
@@ -74,6 +89,8 @@ struct SyncState {
   Machine& machine;
   UndoLog& undo_log;
   HappensBefore& happens_before;
+  ProcessTable processes{undo_log};
+  ProcessMemory process_memory{machine, undo_log, processes};
   VirtualClock clock{undo_log};
   DeviationOffers deviations;
   uint32_t weak_memory_step_count = 0;  // The first steps, which may offer older stores.
@@ -84,8 +101,8 @@ struct SyncState {
   StreamCalls stream_calls{undo_log};
   // The write that restores an object, and the stale value that it holds for one segment.
   std::optional<std::pair<WordWrite, Word>> displaced_value;
-  StableMap<SyncObject> objects;
-  // By line number, the mask of the bytes that belong to an AtomicCell.
+  StableMap<SyncObject> objects;  // By ProcessTable::get_key.
+  // By the line number of such a key, the mask of the bytes that belong to an AtomicCell.
   StableMap<uint64_t> cell_masks;
 
   uint64_t thread_count = 1;        // The thread numbers that have been used.

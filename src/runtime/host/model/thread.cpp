@@ -5,9 +5,16 @@
 namespace heddle::runtime {
 namespace {
 
+// Returns the process of the new `thread`.
+ProcessId choose_process(const SyncState& sync, ThreadRole role, ThreadId thread) {
+  if (role == ThreadRole::kProcess) return thread;
+  return role == ThreadRole::kKernelTimer ? 0 : sync.processes.get_selected();
+}
+
 Word create_thread(Operation& operation) {
   SyncState& sync = operation.sync;
-  const ThreadId child = choose_thread_number(sync, operation.thread);
+  const auto role = static_cast<ThreadRole>(operation.request.value);
+  const ThreadId child = choose_thread_number(sync, operation.thread, role);
   if (child == sync.thread_count) {
     ++sync.undo_log.modify(sync.thread_count);
   } else {
@@ -17,8 +24,9 @@ Word create_thread(Operation& operation) {
   }
   sync.undo_log.modify(sync.last_created_thread) = child;
   sync.undo_log.modify(sync.unfinished_threads).insert(child);
-  const auto role = static_cast<ThreadRole>(operation.request.value);
-  if (role != ThreadRole::kProgram) sync.undo_log.insert_thread(sync.kernel_threads, child);
+  sync.processes.add_thread(choose_process(sync, role, child), child);
+  if (role == ThreadRole::kKernelWorker || role == ThreadRole::kKernelTimer)
+    sync.undo_log.insert_thread(sync.kernel_threads, child);
   if (role == ThreadRole::kKernelTimer) sync.undo_log.modify(sync.timer_thread) = child;
   sync.happens_before.create_thread(operation.thread, child);
   sync.visibility.note_x86_barrier(child, sync.deviations.get_step());
@@ -57,13 +65,17 @@ bool is_sleep_ready(const Operation& /*operation*/) { return false; }
 
 // The new thread continues the vector clock of the old one with its number. That hides no race if
 // the old one's end happens before the creation.
-ThreadId choose_thread_number(SyncState& sync, ThreadId parent) {
+ThreadId choose_thread_number(SyncState& sync, ThreadId parent, ThreadRole role) {
   if (sync.thread_count < kMaxThreadCount) return sync.thread_count;
-  const ThreadSet free_numbers = sync.released_threads - sync.unfinished_threads;
+  // A number stands for a stack and a heap, which belong to one process.
+  const ProcessId process = sync.processes.get_selected();
+  if (choose_process(sync, role, ThreadSet::kEnd) != process) return ThreadSet::kEnd;
+  const ThreadSet free_numbers =
+      (sync.released_threads & sync.processes.get_threads(process)) - sync.unfinished_threads;
   ThreadId first_free = ThreadSet::kEnd;
   for (ThreadId offset = 1; offset <= kMaxThreadCount; ++offset) {
     const ThreadId thread = (sync.last_created_thread + offset) % kMaxThreadCount;
-    if (thread == 0 || !free_numbers.contains(thread)) continue;
+    if (thread == process || !free_numbers.contains(thread)) continue;
     if (!sync.happens_before.has_unordered_access(parent, sync.get_object(thread).clock))
       return thread;
     if (first_free == ThreadSet::kEnd) first_free = thread;

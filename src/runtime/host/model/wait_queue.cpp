@@ -2,7 +2,7 @@
 // barrier in each futex call, and compares the newest value of the futex word.
 //
 // The `operand` of a futex wait or wake is 1 if the call lacks FUTEX_PRIVATE_FLAG. A wake reaches
-// only the waiters with its own operand.
+// only the waiters with its own operand, and a private one only those of its process.
 
 #include <cerrno>
 
@@ -47,8 +47,9 @@ Word wake_waiters(Operation& operation) {
   SyncState& sync = operation.sync;
   ThreadSet waiters = operation.object.waiters;
   if (operation.request.header.operation == OperationKind::kFutexWake) {
-    waiters = operation.request.operand != 0 ? waiters & sync.shared_futex_waiters
-                                             : waiters - sync.shared_futex_waiters;
+    waiters = operation.request.operand != 0
+                  ? waiters & sync.shared_futex_waiters
+                  : (waiters & sync.processes.get_selected_threads()) - sync.shared_futex_waiters;
     add_visibility_fence(sync, operation.thread);
   } else if (operation.state != 0) {
     return operation.reject_usage(kInvalidConditionMessage);
@@ -71,7 +72,8 @@ bool is_woken(const Operation& operation) {
 bool is_woken_and_mutex_free(const Operation& operation) {
   Word mutex_state = 0;
   if (!is_woken(operation)) return false;
-  operation.sync.machine.probe_word(operation.request.value, sizeof(LockState), mutex_state);
+  operation.sync.probe_word(operation.thread, operation.request.value, sizeof(LockState),
+                            mutex_state);
   const LockState lock = LockState::decode(mutex_state);
   return lock.owner == 0 || lock.is_held_by(operation.thread) ||
          lock.has_owner_finished(operation.sync) || !lock.is_valid(operation.sync);

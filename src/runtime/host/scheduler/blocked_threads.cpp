@@ -10,7 +10,7 @@ bool BlockedThreads::is_ready(ThreadId thread) const {
   // An operation on an invalid address is enabled, and crashes.
   const bool is_valid =
       request.header.size == 0 ||
-      sync_.machine.probe_word(request.object, request.header.size, operation.state);
+      sync_.probe_word(thread, request.object, request.header.size, operation.state);
   return !is_valid || primitive.is_ready(operation) || operation.is_cancelled();
 }
 
@@ -81,7 +81,7 @@ SyncObject* BlockedThreads::find_awaited_object(ThreadId thread) const {
   const Request& request = threads_[thread].request;
   switch (request.header.operation) {
     case OperationKind::kConditionResume:
-      return &sync_.get_object(static_cast<uint64_t>(request.value));
+      return &sync_.get_object(thread, static_cast<uint64_t>(request.value));
     case OperationKind::kFutexResume:
     case OperationKind::kBarrierResume:
     case OperationKind::kThreadJoin:

@@ -21,7 +21,7 @@ int64_t compute_distance(uint32_t earlier, uint32_t later) {
 
 bool CounterProbe::read_words(Machine& machine, ThreadId thread, const Context& context,
                               Words& words) {
-  const AddressRange stack = get_stack_range(thread);
+  const AddressRange stack = get_stack_range(thread, context);
   if (!stack.contains(context.rsp) || stack.end - context.rsp > kMaxProbedStackBytes) return false;
   words.clear();
   append_words(words, context);

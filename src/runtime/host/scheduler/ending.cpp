@@ -4,6 +4,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "runtime/guest/kernel/core/kernel_process.h"
 #include "runtime/guest/state.h"
 #include "runtime/host/support/program_objects.h"
 
@@ -49,6 +50,7 @@ std::vector<FindingSite> list_waiting_threads(const Scheduler& scheduler) {
     site.description += get_operation_name(kind);
     const bool is_lock = kind == OperationKind::kMutexLock || kind == OperationKind::kReadLock ||
                          kind == OperationKind::kWriteLock;
+    const ProcessMemory::Scope scope = scheduler.enter_process(thread);
     if (Word state = 0;
         is_lock && sync.machine.read_word(site.object, sizeof(LockState), state) && state != 0) {
       const uint32_t owner = LockState::decode(state).owner;
@@ -68,30 +70,32 @@ std::string describe_signal(int signal, uint64_t address) {
   return message + (is_guard ? ": stack overflow" : " at address " + format_address(address));
 }
 
-Word read_signal_handler(Machine& machine, int signal) {
+// These four are about the selected process.
+Word read_signal_handler(const SyncState& sync, int signal) {
   Word handler = 0;
-  machine.read_word(to_address(guest_process.signal_actions[signal].data()), sizeof(uint64_t),
-                    handler);
+  const KernelProcess& process = get_kernel_process(sync.processes.get_selected());
+  sync.machine.read_word(to_address(process.signal_actions[signal].data()), sizeof(uint64_t),
+                         handler);
   return handler;
 }
 
-bool has_signal_handler(Machine& machine, int signal) {
-  return read_signal_handler(machine, signal) > to_address(SIG_IGN);
+bool has_signal_handler(const SyncState& sync, int signal) {
+  return read_signal_handler(sync, signal) > to_address(SIG_IGN);
 }
 
 // The handlers of Catch2 and doctest also serve SIGABRT and SIGTERM, and only report the end of the
 // process.
-bool may_recover_from_fault(Machine& machine, int signal) {
-  const Word handler = read_signal_handler(machine, signal);
-  return signal != SIGABRT && has_signal_handler(machine, signal) &&
+bool may_recover_from_fault(const SyncState& sync, int signal) {
+  const Word handler = read_signal_handler(sync, signal);
+  return signal != SIGABRT && has_signal_handler(sync, signal) &&
          (guest_configuration.failure_formats == 0 ||
-          handler != read_signal_handler(machine, SIGABRT) ||
-          handler != read_signal_handler(machine, SIGTERM));
+          handler != read_signal_handler(sync, SIGABRT) ||
+          handler != read_signal_handler(sync, SIGTERM));
 }
 
-bool has_any_signal_handler(Machine& machine) {
-  for (size_t index = 0; index < guest_process.signal_actions.size(); ++index) {
-    if (has_signal_handler(machine, static_cast<int>(index))) return true;
+bool has_any_signal_handler(const SyncState& sync) {
+  for (size_t index = 0; index < kSignalCount; ++index) {
+    if (has_signal_handler(sync, static_cast<int>(index))) return true;
   }
   return false;
 }
@@ -245,14 +249,15 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
           machine.get_protection(operand / kPageSize) == PageProtection::kOutdated) {
         return refuse_operation("a page of a writable private mapping whose file has changed");
       }
-      if (may_recover_from_fault(machine, signal)) {
+      if (may_recover_from_fault(scheduler.get_sync_state(), signal)) {
         return refuse_operation("a signal handler (sigaction) for " +
                                 describe_signal(signal, operand));
       }
       return add_crash(describe_signal(signal, operand));
     case Service::kHang:
       // Translated code cannot wait for a signal at max_step_accesses.
-      if (scheduler.get_sync_state().undo_log.is_logging() && has_any_signal_handler(machine)) {
+      if (scheduler.get_sync_state().undo_log.is_logging() &&
+          has_any_signal_handler(scheduler.get_sync_state())) {
         set_status(ScheduleStatus::kNeedsReplay, "a loop that a signal handler may end");
       }
       return describe_hung_step(scheduler, thread, result);

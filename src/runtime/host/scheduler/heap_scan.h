@@ -17,8 +17,8 @@ struct WitnessWord {
 class HeapScan {
  public:
   // `live_block_count` is the number of blocks in use. The scan stops once it has reached them all.
-  HeapScan(Machine& machine, uint32_t thread_count, int64_t live_block_count)
-      : machine_(machine), index_(machine, thread_count), missing_count_(live_block_count) {}
+  HeapScan(Machine& machine, const ThreadSet& threads, int64_t live_block_count)
+      : machine_(machine), index_(machine, threads), missing_count_(live_block_count) {}
 
   // These two mark all that the root leads to. The first skips the pages that cannot be read.
   void add_root_range(AddressRange range);

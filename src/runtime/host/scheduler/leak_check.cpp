@@ -64,6 +64,7 @@ void LeakCheck::find_global_variables() {
 }
 
 void LeakCheck::execute_command(ThreadId thread) {
+  if (state_.processes.is_child_selected()) return;
   const Request& request = state_.threads[thread].request;
   const auto command = static_cast<LeakCommand>(request.operand);
   if (command == LeakCommand::kCheck) return check_heap(ThreadSet::kEnd);
@@ -96,7 +97,8 @@ void LeakCheck::check_heap(uint32_t finished_thread) {
 }
 
 ThreadSet LeakCheck::list_running_threads(uint32_t finished_thread) const {
-  ThreadSet threads = state_.sync.unfinished_threads - state_.sync.kernel_threads;
+  ThreadSet threads = (state_.sync.unfinished_threads & state_.processes.get_threads(0)) -
+                      state_.sync.kernel_threads;
   if (finished_thread != ThreadSet::kEnd) threads.erase(finished_thread);
   return threads;
 }
@@ -105,7 +107,7 @@ ThreadSet LeakCheck::list_running_threads(uint32_t finished_thread) const {
 uint64_t LeakCheck::hash_roots(uint32_t finished_thread) const {
   uint64_t hash = hash_words(std::array<uint64_t, 6>{
       static_cast<uint64_t>(state_.progress.live_block_count), regions_hash_, finished_thread,
-      state_.sync.thread_count, hash_words(state_.sync.unfinished_threads),
+      hash_words(state_.processes.get_threads(0)), hash_words(state_.sync.unfinished_threads),
       finished_thread != ThreadSet::kEnd ? state_.threads[finished_thread].context.tls_source_thread
                                          : 0U});
   for (ThreadId thread : list_running_threads(finished_thread)) {
@@ -175,16 +177,17 @@ bool LeakCheck::find_witness(uint64_t key, uint32_t finished_thread,
 void LeakCheck::scan_heap(uint32_t finished_thread, std::optional<HeapScan>& result) {
   const SyncState& sync = state_.sync;
   if (!state_.undo_log.is_logging()) find_global_variables();
-  HeapScan& scan =
-      result.emplace(sync.machine, sync.thread_count, state_.progress.live_block_count);
-  for (ThreadId thread = 1; thread < sync.thread_count; ++thread) {
+  const ThreadSet& threads = state_.processes.get_threads(0);
+  HeapScan& scan = result.emplace(sync.machine, threads, state_.progress.live_block_count);
+  for (ThreadId thread : threads) {
+    if (thread == 0) continue;
     scan.add_root_range(get_object_range(get_guest_thread(thread).dynamic_thread_vector));
   }
   for (const AddressRange& range : global_variables_) scan.add_root_range(range);
   scan_regions(scan);
   const ThreadSet running_threads = list_running_threads(finished_thread);
-  for (ThreadId thread = 0; thread < sync.thread_count && !scan.has_reached_all_blocks();
-       ++thread) {
+  for (ThreadId thread : threads) {
+    if (scan.has_reached_all_blocks()) break;
     scan_thread(scan, thread, running_threads.contains(thread));
   }
 }

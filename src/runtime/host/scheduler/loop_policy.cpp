@@ -334,6 +334,7 @@ LoopId LoopPolicy::locate_loop() {
   const ThreadId thread = state_.get_running_thread();
   // Batches yield millions of times, and have no switch points that a loop could restrict.
   if (state_.progress.has_batches) return restricted_loops_.get_current_loop(thread);
+  const ProcessMemory::Scope scope(state_.process_memory, thread);
   const LoopId loop = state_.intern_call_stack(state_.threads[thread].context);
   restricted_loops_.set_current_loop(thread, loop);
   return loop;

@@ -58,10 +58,14 @@ Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* st
     return request.value;
   }
   if (kind == OperationKind::kThreadCreate &&
-      choose_thread_number(sync, thread) == ThreadSet::kEnd) {
-    state_.end_schedule(thread,
-                        {{.service = Service::kRefuse},
-                         to_address("more than 255 threads that are running or not yet joined")});
+      choose_thread_number(sync, thread, static_cast<ThreadRole>(request.value)) ==
+          ThreadSet::kEnd) {
+    state_.end_schedule(
+        thread, {{.service = Service::kRefuse},
+                 to_address(sync.processes.get_threads(0).size() == kMaxThreadCount &&
+                                    request.value != static_cast<Word>(ThreadRole::kProcess)
+                                ? "more than 255 threads that are running or not yet joined"
+                                : "more than 255 threads and processes in a schedule that forks")});
     return 0;
   }
   Operation operation{sync, thread, request, *suspended.object};
@@ -115,6 +119,8 @@ Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* st
   if (kind == OperationKind::kThreadCreate) {
     step->object = static_cast<uint64_t>(reply);
     add_thread(thread, step->object);
+    if (request.value == static_cast<Word>(ThreadRole::kProcess))
+      step->operation = OperationKind::kFork;
   }
   return reply;
 }

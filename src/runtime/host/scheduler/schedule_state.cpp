@@ -15,7 +15,7 @@ ScheduleState::ScheduleState(Machine& machine, UndoLog& undo_log, HappensBefore&
           [this](ThreadId thread) -> const Context* {
             return sync.unfinished_threads.contains(thread) ? &threads[thread].context : nullptr;
           },
-          machine) {
+          machine, sync.processes) {
   if (settings.memory_model == MemoryModel::kCpp20) {
     sync.weak_memory_step_count = settings.get_switch_step_limit();
   }

@@ -25,7 +25,7 @@ struct ScheduleProgress {
   uint64_t queried_name_mask;        // As in Record.
   uint64_t batched_operation_count;  // See atomic_batches.h.
   uint64_t carried_access_count;     // Timed work before a reading that begins a step.
-  int64_t live_block_count;          // The heap blocks in use.
+  int64_t live_block_count;          // The heap blocks that process 0 has in use.
   uint32_t step_count;
   uint32_t first_creation_step;
   uint32_t last_atomic_change_step;
@@ -98,6 +98,8 @@ struct ScheduleState {
   uint32_t switch_step_limit = settings.get_switch_step_limit();  // Batches lower it.
   UndoLog& undo_log;
   SyncState sync;
+  ProcessTable& processes = sync.processes;
+  ProcessMemory& process_memory = sync.process_memory;
   Detector detector;
   StackReader& stacks = detector.get_stack_reader();  // Its indexes are the LoopId values.
   const StackTable& call_stacks = stacks.get_table();

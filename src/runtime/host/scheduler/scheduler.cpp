@@ -74,6 +74,8 @@ runtime_api::Step Scheduler::execute_single_step(ThreadId thread) {
     loops_.get_extensions().note_preemption(progress.previous_thread);
   }
   count_step(step);
+  if (state_.sync.pending_wakeup.count == 0)
+    state_.process_memory.select_process(state_.processes.get_process(thread));
   time_.begin_step(thread, options_.default_thread);
 
   uint64_t high_words_hash = 0;

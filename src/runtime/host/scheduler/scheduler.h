@@ -101,7 +101,12 @@ class Scheduler {
   const StepLimits& get_step_limits() const { return state_.limits; }
   const SyncState& get_sync_state() const { return state_.sync; }
   const SuspendedThread& get_thread(ThreadId thread) const { return state_.threads[thread]; }
+  // The scope restores the selection, so the schedule's state does not change.
+  ProcessMemory::Scope enter_process(ThreadId thread) const {
+    return {state_.process_memory, thread};
+  }
   const runtime_api::Stack& get_thread_stack(ThreadId thread) const {
+    const ProcessMemory::Scope scope = enter_process(thread);
     return state_.call_stacks.get_stack(
         state_.stacks.find_stack_index(thread, get_thread(thread).context));
   }

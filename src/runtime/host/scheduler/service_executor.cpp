@@ -25,16 +25,25 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
 
   switch (request.header.service) {
     case Service::kEndThread:
-      if ((state_.sync.unfinished_threads - state_.sync.kernel_threads).size() == 1) {
-        for (ThreadId other = 0; other < state_.sync.thread_count; ++other) acquire_object(other);
+      if (const ThreadSet& threads = state_.processes.get_selected_threads();
+          ((state_.sync.unfinished_threads & threads) - state_.sync.kernel_threads).size() == 1) {
+        for (ThreadId other : threads) acquire_object(other);
         return 0;
       }
       if (state_.is_detecting) state_.detector.check_ended_thread(thread);
-      release_object(thread);
-      state_.undo_log.modify(state_.sync.unfinished_threads).erase(thread);
-      state_.spins.note_thread_end();
-      state_.blocked.invalidate_threads(state_.blocked.get_threads());
+      [[fallthrough]];
+    case Service::kLeaveProcess:
+      end_thread(thread);
       return std::nullopt;
+    case Service::kInheritPages:
+    case Service::kCopyProcess:
+    case Service::kIsDeathExpected:
+    case Service::kFindInheritance:
+    case Service::kEndProcess:
+      return execute_process_service(thread);
+    case Service::kAssertion:
+    case Service::kCrash:
+      return handle_failure(thread);
     case Service::kDetachThread:
       state_.undo_log.insert_thread(state_.sync.released_threads, request.value);
       return 0;

@@ -29,12 +29,23 @@ class ServiceExecutor {
   // Adds `distance` to the objects of pending operations at `old_addresses`.
   void move_pending_objects(AddressRange old_addresses, uint64_t distance);
 
+  // In service_executor_processes.cpp.
+  Word execute_process_service(ThreadId thread);
+  void copy_process(ThreadId parent, ProcessId child);
+  bool check_expected_death(ThreadId parent, ProcessId child);
+  void end_process(ThreadId thread, ProcessId process);
+  void cancel_request(ThreadId thread);
+  void end_thread(ThreadId thread);
+  // Ends the schedule, unless the test expects the death of the thread's process.
+  std::optional<Word> handle_failure(ThreadId thread);
+
   ScheduleState& state_;
   LoopPolicy& loops_;
   TimePolicy& time_;
   ThrowSites throw_sites_{state_.undo_log};
   AbsentPaths absent_paths_{state_.undo_log};
   FaultOffers faults_{state_};
+  ThreadSet expected_deaths_;  // A set of processes.
 };
 
 }  // namespace heddle::runtime

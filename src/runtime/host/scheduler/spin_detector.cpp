@@ -248,7 +248,7 @@ bool SpinDetector::add_fused_steps(ThreadId thread, const FusionPlan& plan,
   visit.stack = {};
 
   Verdict verdict = Verdict::kRunning;
-  if (!get_stack_range(thread).contains(context.rsp)) {
+  if (!get_stack_range(thread, context).contains(context.rsp)) {
     note_side_effect(thread);  // The extent of another stack, such as a coroutine's, is unknown.
   } else {
     if (is_typical_of_spin(request.header)) hash_stack_top(thread, context, visit);
@@ -309,7 +309,7 @@ SpinDetector::Verdict SpinDetector::search_visits(ThreadId thread, const Context
     if (visit.is_inexact) return Verdict::kUndecided;
     hashes.top = sync_.machine.hash_stack_top(thread, context);
   }
-  const AddressRange stack{context.rsp, get_stack_range(thread).end};
+  const AddressRange stack{context.rsp, get_stack_range(thread, context).end};
   const uint32_t tag = make_visit_tag(visit.hash, hashes.top);
   const auto has_tag = [=](auto tags) { return (tags == tag) | (tags == register_tag); };
   Verdict verdict = Verdict::kRunning;
@@ -328,6 +328,11 @@ SpinDetector::Verdict SpinDetector::search_visits(ThreadId thread, const Context
     return true;
   });
   return verdict;
+}
+
+bool SpinDetector::is_same_object(ThreadId thread, uint64_t address) const {
+  const ProcessTable& processes = sync_.processes;
+  return processes.get_key(processes.get_process(thread), address) == processes.get_key(address);
 }
 
 bool SpinDetector::has_other_value(const Visit& visit) const {
@@ -425,6 +430,7 @@ void SpinDetector::resume_conflicting_loops(const Request& request) {
       request.header.operation != OperationKind::kAtomicLoad ? sets_.interruptible : ThreadSet();
   const ThreadSet candidates = writers | interruptible;
   for (ThreadId thread : candidates) {
+    if (!is_same_object(thread, request.object)) continue;
     ThreadHistory& history = histories_[thread];
     for (uint32_t number = history.loop_begin; number < history.end; ++number) {
       const Visit& visit = get_visit(thread, number);
@@ -452,7 +458,7 @@ void SpinDetector::drop_other_observers(ThreadId thread, uint64_t address, SyncO
 
 void SpinDetector::note_overlapping_change(ThreadId thread, AddressRange range) {
   for (uint64_t address = range.begin - sizeof(Word) + 1; address < range.end; ++address) {
-    SyncObject* object = sync_.objects.find_value(address);
+    SyncObject* object = sync_.objects.find_value(sync_.processes.get_key(address));
     if (object != nullptr && address + object->cell.max_access_size > range.begin) {
       note_change(thread, address, *object);
     }
@@ -465,7 +471,8 @@ void SpinDetector::note_plain_write() {
   for (ThreadId reader : sets_.plain_readers& sync_.unfinished_threads) {
     const bool is_spinning = sets_.spinning.contains(reader);
     drop_visits(reader, [&](const Visit& visit) {
-      return visit.is_plain_load && (visit.size == 0 || (is_spinning && has_other_value(visit)));
+      return visit.is_plain_load && is_same_object(reader, visit.address) &&
+             (visit.size == 0 || (is_spinning && has_other_value(visit)));
     });
   }
 }
@@ -495,7 +502,8 @@ bool SpinDetector::advance_obstructing_threads(const std::function<bool(uint64_t
     for (uint32_t number = history.loop_begin; number < history.end; ++number) {
       const Visit& visit = get_visit(thread, number);
       if (!visit.is_changed) continue;
-      ThreadSet readers = sync_.get_object(visit.address).observers & sync_.unfinished_threads;
+      ThreadSet readers =
+          sync_.get_object(thread, visit.address).observers & sync_.unfinished_threads;
       readers.erase(thread);
       if (readers.empty() && !is_awaited(visit.address)) continue;
       if (is_limited) ++sync_.undo_log.modify(history.advanced_step_count);

@@ -221,6 +221,8 @@ class SpinDetector {
   // Calls `visit` with the number of each earlier visit whose tag `matches`, the latest first,
   // until that returns true.
   void for_each_match(ThreadId thread, auto matches, auto visit) const;
+  // Whether `address` names the same byte for `thread` as in the selected process.
+  bool is_same_object(ThreadId thread, uint64_t address) const;
   bool has_other_value(const Visit& visit) const;
   Verdict check_loop(ThreadId thread, uint32_t loop_begin);
   // Returns false if the loop must continue to its sleep, or to an update of its counter.

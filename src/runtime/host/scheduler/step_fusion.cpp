@@ -73,8 +73,8 @@ bool StepFusion::can_fuse_operation(const SuspendedThread& suspended) const {
   return header.service == Service::kNone && is_atomic_operation(header.operation) &&
          !is_plain_access(header) && !header.is_silent && header.size <= sizeof(uint64_t) &&
          (header.atomic_flags & kLargeObjectFlag) == 0 && object->dependents.empty() &&
-         get_stack_range(thread_).contains(context.rsp) &&
-         !get_dead_range(thread_, &context).contains(request.object) &&
+         get_stack_range(thread_, context).contains(context.rsp) &&
+         !get_dead_range(get_thread_area(thread_, context), &context).contains(request.object) &&
          !state_.detector.get_watched_granules().intersects(
              {request.object, request.object + header.size});
 }

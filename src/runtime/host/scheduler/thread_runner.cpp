@@ -39,6 +39,7 @@ bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
         first_part.is_divisible ? join_parts(thread, first_part) : first_part;
     suspended.context = segment.context;
     suspended.request = segment.request;
+if (!state_.processes.is_child_selected())
     state_.progress.live_block_count += segment.heap_activity.live_block_change;
     if (FrameworkPhases::is_active()) {
       state_.heap_reuse.add_segment(thread,
@@ -69,10 +70,11 @@ bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
       continue;
     }
     if (segment.arrival.object == nullptr) {
-      segment.arrival = {&state_.sync.get_object(segment.request.object),
+      segment.arrival = {&state_.sync.get_object(0, segment.request.object),
                          hash_arrival(segment.context, segment.request)};
     }
-    suspended.object = segment.arrival.object;
+    // In another schedule, the same segment may be one of another process.
+suspended.object = state_.processes.is_child_selected() ? &state_.sync.get_object(segment.request.object) : segment.arrival.object;
     arrival_hash_ = segment.arrival.hash;
     if (!header.is_silent || !state_.blocked.is_ready(thread)) {
       if (index == 0) only_segment_ = &segment;
@@ -145,7 +147,7 @@ void ThreadRunner::check_service_loop(ThreadId thread, uint64_t service_count,
   const uint64_t address = context.rip - 1;
   const uint64_t max_count = state_.limits.get_max_service_count();
   const uint64_t index = service_count - max_count / kServiceLoopDivisor;
-  const AddressRange stack = get_stack_range(thread);
+  const AddressRange stack = get_stack_range(thread, context);
   if (index < kMaxServiceLoopLength) {
     const bool is_comparable = !has_shared_write && request.header.service != Service::kReadClock &&
                                stack.contains(context.rsp);

@@ -340,6 +340,7 @@ bool TimePolicy::add_time_jump(TimeJumps::Cause cause, uint64_t duration_ns,
   const bool is_delay = cause == TimeJumps::Cause::kDelay;
   const uint64_t end_ns = clock_.get_time_ns() + (is_delay ? duration_ns : 0);
   const bool is_long =
+
       time_jumps_.add_jump({cause, thread, control_step, state_.intern_call_stack(context),
                             state_.progress.prefix_entry_count, duration_ns},
                            end_ns, is_delay ? find_longest_stall_ns() : 0);

@@ -6,7 +6,7 @@
 #include <array>
 
 #include "runtime/guest/heap/block_pool.h"
-#include "runtime/guest/kernel/core/kernel_thread.h"
+#include "runtime/guest/kernel/core/kernel_process.h"
 #include "runtime/guest/state.h"
 #include "runtime/guest/sync/threads.h"
 #include "runtime/host/machine/native/mapping_addresses.h"
@@ -62,6 +62,7 @@ std::vector<AddressRange> list_state_ranges(uint64_t stack_pointer) {
   const GuestThread& main_thread = get_guest_thread(0);
   add_range(to_address(&main_thread), sizeof main_thread);
   add_range(to_address(&guest_process), sizeof guest_process);
+  add_range(to_address(&get_kernel_process(0)), sizeof(KernelProcess));
   add_range(kHeaps.begin, main_thread.heap.unpooled_bytes);
   for (uint32_t size_class = 0; size_class < kPooledClassCount; ++size_class) {
     if (const uint64_t slot_count = main_thread.heap.classes[size_class].created_slot_count)

@@ -147,7 +147,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   void compute_result(const Prefix& prefix, const BatchRequest& request, ScheduleResult& result) {
     limit_memory();
     const bool is_traced = request.trace_detail != runtime_api::TraceDetail::kNone;
-    const bool uses_prediction = policy_.is_enabled() && !is_traced && !request.is_sampled();
+    const bool uses_prediction =
+        policy_.is_enabled() && !is_traced && !request.is_sampled() && !machine_.has_forked();
     if (uses_prediction != predictor_.is_recording()) {
       return_to_step(0);
       predictor_.set_recording(uses_prediction);

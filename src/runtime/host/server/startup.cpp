@@ -9,6 +9,7 @@
 #include "runtime/guest/libstdcxx/library_hooks.h"
 #include "runtime/guest/state.h"
 #include "runtime/host/detect/accepted_code.h"
+#include "runtime/host/machine/native/real_mappings.h"
 #include "runtime/host/machine/native/signals.h"
 #include "runtime/host/machine/native/virtual_cpu.h"
 #include "runtime/host/machine/native/watched_accesses.h"
@@ -87,6 +88,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
   if (configuration.has_race_rules) enable_repeated_callbacks();
   initialize_kernel_model(configuration.inputs);
   remove_process_randomness();
+  RealMappings::find_loaded_objects();
   replace_machine_dependent_instructions();
   redirect_libc_imports();
   redirect_accepted_code(configuration.accepted_code);

@@ -80,6 +80,14 @@ void read_framework_symbols() {
 
 bool has_framework_code() { return code_roles != nullptr; }
 
+bool is_called_by_framework(const runtime_api::Stack& stack) {
+  if (!has_framework_code()) return false;
+  const auto caller = std::ranges::find_if(stack, [](uint64_t address) {
+    return find_code_role(address) != CodeRole::kStandardLibrary;
+  });
+  return caller != stack.end() && find_code_role(*caller) != CodeRole::kProgram;
+}
+
 bool is_framework_stack(const runtime_api::Stack& stack) {
   bool has_entry = false;
   bool has_program_frame = false;

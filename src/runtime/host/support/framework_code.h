@@ -16,4 +16,7 @@ bool has_framework_code();
 // that runs a case. The exit from main counts too.
 bool is_framework_stack(const runtime_api::Stack& stack);
 
+// Whether the innermost frame of `stack` outside the standard libraries is a framework's.
+bool is_called_by_framework(const runtime_api::Stack& stack);
+
 }  // namespace heddle::runtime

@@ -56,6 +56,11 @@ class RegionTable {
     return *slot.element;
   }
 
+  // Returns null if the element has never been used.
+  Element* find_element(uint64_t region) const {
+    return elements_[region - get_region(kPageFlags.begin)];
+  }
+
  private:
   static constexpr int kSlotCountLog = 11;
   static constexpr uint64_t kRegionCount = get_region(kPageFlags.size()) + 1;

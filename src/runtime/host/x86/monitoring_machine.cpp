@@ -14,7 +14,7 @@ const SegmentResult& MonitoringMachine::run_segment(ThreadId thread, const Conte
     append_access(monitored_accesses_, {page, AccessKind::kRead, effect.input});
     append_access(monitored_accesses_, {page, AccessKind::kWrite, effect.written});
     has_hung_after_monitored_read_ |= is_hang && effect.input.lines != 0;
-    if (get_stack_range(thread).contains(page * kPageSize)) continue;
+    if (get_stack_range(thread, context).contains(page * kPageSize)) continue;
     // A loop with such a write is no spin. If the executors take it for one, the steps differ.
     result.has_shared_write |= effect.written.lines != 0;
   }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "runtime/guest/host_calls.h"
+#include "runtime/guest/kernel/core/kernel_process.h"
 
 namespace heddle::runtime {
 namespace {
@@ -18,6 +19,8 @@ uint32_t get_size_exponent(uint64_t size) {
 }
 
 }  // namespace
+
+constinit std::array<KernelProcess, kMaxThreadCount> kernel_processes{};
 
 Message& Message::append_text(std::string_view text) {
   const uint64_t length = std::min(text.size(), characters.size() - 1 - size);

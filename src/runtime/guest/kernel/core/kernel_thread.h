@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "runtime/abi/address_space.h"
+#include "runtime/abi/request.h"
 
 namespace heddle::runtime {
 
@@ -49,6 +50,7 @@ struct Message {
 
 class CommandFiles;
 struct FileMapping;
+struct OpenFile;
 
 // The start of a thread's arena.
 struct KernelThread {
@@ -58,16 +60,24 @@ struct KernelThread {
   uint64_t saved_offset;  // Of the next bytes in its slot of kSavedFileBytes.
   const char* call_name;
   CommandFiles* command_files;  // Null unless the current call is that of a command.
+  uint64_t blocked_signals;
   uint64_t pending_signals;
   uint64_t awaited_signals;                   // By sigwait.
   std::optional<uint64_t> saved_signal_mask;  // While a call such as ppoll replaces the mask.
   alignas(16) std::array<char, 48> interrupted_request;
   uint64_t remaining_sleep_ns;   // Of the last sleep that a signal has interrupted.
   AddressRange alternate_stack;  // From sigaltstack, or empty.
+  // The files of its FileReference objects, which the end of its process must release.
+  std::array<OpenFile*, 8> held_files;
+  uint32_t held_file_count;
+  ProcessId process;
+  std::optional<ProcessId> awaited_lock_owner;  // While it waits for a record lock of that process.
+  int child_selector;  // While it waits for a child, the first argument of wait4.
   uint32_t used_port_count;
   uint32_t command_count;
   uint32_t change_count;          // See create_change_id in faults/durability.h.
   bool is_interrupted;            // Its next step runs its signal handlers.
+  bool is_before_call;            // See Interruption::kBeforeCall.
   bool is_in_cancellation_point;  // See libc/cancellation_points.h.
   bool is_direct_call;            // The current read, write or close is not one of libc's streams.
   bool has_made_step;             // In the current call.

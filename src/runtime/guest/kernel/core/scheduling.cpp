@@ -1,7 +1,5 @@
 #include "runtime/guest/kernel/core/scheduling.h"
 
-#include <sys/single_threaded.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -9,6 +7,7 @@
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/core/kernel_thread.h"
 #include "runtime/guest/kernel/signals.h"
+#include "runtime/guest/state.h"
 #include "runtime/guest/sync/cancellation.h"
 
 namespace heddle::runtime {
@@ -27,7 +26,7 @@ Word send_kernel_request(const void* object, Word value, Word operand) {
 }
 
 bool ChangingThreads::add_current_thread() {
-  if (__libc_single_threaded != 0) return false;
+  if (is_only_thread()) return false;
   const uint16_t own_code = current_thread_id + 1;
   code_ = code_ == 0 || code_ == own_code ? own_code : UINT16_MAX;
   return true;
@@ -90,7 +89,7 @@ void interrupt_thread(ThreadId thread) {
       static_cast<Interruption>(call_service(Service::kInterruptThread, &target.interrupted_request,
                                              thread, to_address(heddle_signal_entry)));
   target.is_interrupted = interruption != Interruption::kNone;
-  get_guest_thread(thread).signals.is_before_call = interruption == Interruption::kBeforeCall;
+  target.is_before_call = interruption == Interruption::kBeforeCall;
 }
 
 // Runs the handlers, then completes the interrupted request and returns its reply.
@@ -99,7 +98,7 @@ extern "C" Word heddle_handle_interruption() {
   auto request = std::bit_cast<Request>(thread.interrupted_request);
   thread.is_interrupted = false;
   RequestHeader& header = request.header;
-  if (std::exchange(get_guest_thread().signals.is_before_call, false)) {
+  if (std::exchange(thread.is_before_call, false)) {
     deliver_signals(0);
     return heddle_call_host(header, request.object, request.value, request.operand);
   }
@@ -108,8 +107,10 @@ extern "C" Word heddle_handle_interruption() {
   const bool is_restarted = deliver_signals(is_sleep || is_timed ? -EINTR : -kRestartError);
   if (is_sleep) {
     const uint64_t deadline_ns = is_timed ? request.operand : kNeverNs;
-    thread.remaining_sleep_ns = deadline_ns - std::min(deadline_ns, read_virtual_time_ns());
-    if (!is_restarted) return thread.remaining_sleep_ns != 0 ? EINTR : 0;
+    // After a fork in a handler, the child is another thread.
+    const uint64_t remaining_ns = get_kernel_thread().remaining_sleep_ns =
+        deadline_ns - std::min(deadline_ns, read_virtual_time_ns());
+    if (!is_restarted) return remaining_ns != 0 ? EINTR : 0;
     request.value = 0;
   }
   const bool fails_if_blocked = !is_restarted && header.wait_mode != WaitMode::kTry &&

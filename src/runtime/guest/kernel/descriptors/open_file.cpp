@@ -16,7 +16,6 @@
 #include "runtime/guest/kernel/machine_identity.h"
 
 namespace heddle::runtime {
-namespace {
 
 // For the race detector, a use of a descriptor reads one of these bytes, and closing it writes
 // them.
@@ -28,6 +27,8 @@ struct CheckedBytes {
 };
 
 struct alignas(kPageSize) DescriptorTable {
+  static constexpr int kLowDescriptorCount = 256;
+
   struct Flags {
     bool is_open;
     bool is_closed_on_exec;
@@ -40,39 +41,58 @@ struct alignas(kPageSize) DescriptorTable {
   std::array<const CheckedBytes*, kMaxDescriptorCount> checked_bytes;
   // Closing a descriptor happens before the next call that returns its number.
   std::array<OrderingClock, kMaxDescriptorCount> reuse_clocks;
+  bool has_high_descriptor;  // One from kLowDescriptorCount up has been open.
+
+  // Calls visit(descriptor) for each open one.
+  void for_each_descriptor(auto visit) const {
+    const int count = has_high_descriptor ? kMaxDescriptorCount : kLowDescriptorCount;
+    for (int descriptor = 0; descriptor < count; ++descriptor) {
+      if (flags[descriptor].is_open) visit(descriptor);
+    }
+  }
 };
 
+namespace {
+
+// Of process 0.
 constinit DescriptorTable table asm("descriptor_table"){};
+
+DescriptorTable& get_table(ProcessId process = get_current_process()) {
+  return process != 0 ? *get_kernel_process(process).descriptors : table;
+}
 
 bool is_in_table(int descriptor) { return descriptor >= 0 && descriptor < kMaxDescriptorCount; }
 
-void clear_entry(int descriptor) {
-  OpenFile* file = find_file_or_path(descriptor);
+// `descriptor` must be in the table.
+void clear_entry(int descriptor, ProcessId process = get_current_process()) {
+  DescriptorTable& descriptors = get_table(process);
+  OpenFile* file = descriptors.files[descriptor];
   if (file == nullptr) return;
-  table.files[descriptor] = nullptr;
-  table.flags[descriptor] = {};
-  if (file->kind != FileKind::kPath) remove_locks(*file->inode, nullptr);
+  descriptors.files[descriptor] = nullptr;
+  descriptors.flags[descriptor] = {};
+  if (file->kind != FileKind::kPath) remove_locks(*file->inode, {.process = process});
   if (file->reference_count > 1) file->duplicate_clock.release();
   file->drop_reference();
 }
 
 void close_entry(int descriptor) {
-  if (const CheckedBytes* bytes = table.checked_bytes[descriptor]) {
+  if (const CheckedBytes* bytes = get_table().checked_bytes[descriptor]) {
     heddle_check_write(bytes, get_kernel_thread().is_direct_call ? sizeof *bytes : 1);
-    table.reuse_clocks[descriptor].release();
+    get_table().reuse_clocks[descriptor].release();
   }
   clear_entry(descriptor);
 }
 
 // Replacing an open descriptor is atomic, so it races with no use.
 int set_entry(int descriptor, OpenFile* file, int flags, bool is_scheduled) {
-  if (!table.flags[descriptor].is_open) {
-    table.checked_bytes[descriptor] = is_scheduled ? create_object<CheckedBytes>() : nullptr;
+  if (!get_table().flags[descriptor].is_open) {
+    get_table().checked_bytes[descriptor] = is_scheduled ? create_object<CheckedBytes>() : nullptr;
   }
   ++file->reference_count;
   clear_entry(descriptor);
-  table.files[descriptor] = file;
-  table.flags[descriptor] = {true, (flags & O_CLOEXEC) != 0, !is_scheduled};
+  if (descriptor >= DescriptorTable::kLowDescriptorCount) get_table().has_high_descriptor = true;
+  get_table().files[descriptor] = file;
+  get_table().flags[descriptor] = {true, (flags & O_CLOEXEC) != 0, !is_scheduled};
   return descriptor;
 }
 
@@ -88,10 +108,10 @@ int reserve_real_descriptor(int minimum) {
 int add_entry(int minimum, OpenFile* file, int flags, bool is_scheduled) {
   const FileReference reference(*file);
   int descriptor = has_modelled_files() ? minimum : reserve_real_descriptor(minimum);
-  while (is_in_table(descriptor) && table.flags[descriptor].is_open) ++descriptor;
+  while (is_in_table(descriptor) && get_table().flags[descriptor].is_open) ++descriptor;
   if (static_cast<uint64_t>(descriptor) >= get_descriptor_limit()) return -EMFILE;
   if (!is_in_table(descriptor)) refuse_feature("more than 16,384 open descriptors");
-  if (is_scheduled) table.reuse_clocks[descriptor].acquire();
+  if (is_scheduled) get_table().reuse_clocks[descriptor].acquire();
   return set_entry(descriptor, file, flags, is_scheduled);
 }
 
@@ -99,7 +119,7 @@ int duplicate_descriptor(int descriptor, int minimum, int flags) {
   OpenFile* file = find_file_or_path(descriptor);
   if (file == nullptr) return -EBADF;
   if (!is_in_table(minimum)) return -EINVAL;
-  return add_entry(minimum, file, flags, !table.flags[descriptor].is_unscheduled);
+  return add_entry(minimum, file, flags, !get_table().flags[descriptor].is_unscheduled);
 }
 
 int replace_descriptor(uint32_t source, uint32_t target, uint32_t flags) {
@@ -113,7 +133,7 @@ int replace_descriptor(uint32_t source, uint32_t target, uint32_t flags) {
     if (result < 0 || file == nullptr) return result;
   }
   if (file == nullptr) return -EBADF;
-  return set_entry(target, file, flags, !table.flags[source].is_unscheduled);
+  return set_entry(target, file, flags, !get_table().flags[source].is_unscheduled);
 }
 
 int64_t replace_or_keep_descriptor(int source, int target) {
@@ -127,8 +147,8 @@ int64_t close_descriptor_range(uint32_t first, uint32_t last, uint32_t flags) {
   constexpr uint32_t kCloseOnExecFlag = 4;
   if (first > last || (flags & ~(kUnshareFlag | kCloseOnExecFlag)) != 0) return -EINVAL;
   for (uint32_t descriptor = first; descriptor <= last && is_in_table(descriptor); ++descriptor) {
-    if (!table.flags[descriptor].is_open) continue;
-    table.flags[descriptor].is_closed_on_exec = true;
+    if (!get_table().flags[descriptor].is_open) continue;
+    get_table().flags[descriptor].is_closed_on_exec = true;
     if ((flags & kCloseOnExecFlag) == 0) close_entry(descriptor);
   }
   return has_modelled_files() ? 0 : kNotModelled;
@@ -174,9 +194,9 @@ int64_t control_descriptor(int descriptor, int command, uint64_t argument) {
     case F_DUPFD_CLOEXEC:
       return duplicate_descriptor(descriptor, argument, command == F_DUPFD ? 0 : O_CLOEXEC);
     case F_GETFD:
-      return table.flags[descriptor].is_closed_on_exec ? FD_CLOEXEC : 0;
+      return get_table().flags[descriptor].is_closed_on_exec ? FD_CLOEXEC : 0;
     case F_SETFD:
-      table.flags[descriptor].is_closed_on_exec = (argument & FD_CLOEXEC) != 0;
+      get_table().flags[descriptor].is_closed_on_exec = (argument & FD_CLOEXEC) != 0;
       return 0;
     case F_GETFL:
       return file->flags;
@@ -239,7 +259,7 @@ void OpenFile::drop_reference() {
   if (--reference_count != 0) return;
   duplicate_clock.acquire();
   remove_watchers(*this);
-  remove_locks(*inode, this);
+  remove_locks(*inode, {this});
   finish_close();
 }
 
@@ -257,7 +277,7 @@ int OpenFile::wait_for_change(int descriptor, bool is_output, uint64_t& deadline
 }
 
 OpenFile* find_file_or_path(int descriptor) {
-  if (is_in_table(descriptor)) return table.files[descriptor];
+  if (is_in_table(descriptor)) return get_table().files[descriptor];
   const CommandFiles* files = get_kernel_thread().command_files;
   return files != nullptr ? files->find_file(descriptor) : nullptr;
 }
@@ -286,6 +306,23 @@ int close_descriptor(int descriptor) {
   return has_modelled_files() ? 0 : forward_call(SYS_close, {static_cast<uint64_t>(descriptor)});
 }
 
+DescriptorTable* copy_descriptors() {
+  const DescriptorTable& source = get_table();
+  auto* copy = static_cast<DescriptorTable*>(allocate_memory(sizeof source));
+  copy->has_high_descriptor = source.has_high_descriptor;
+  source.for_each_descriptor([&](int descriptor) {
+    copy->flags[descriptor] = source.flags[descriptor];
+    ++(copy->files[descriptor] = source.files[descriptor])->reference_count;
+    if (source.checked_bytes[descriptor] != nullptr)
+      copy->checked_bytes[descriptor] = create_object<CheckedBytes>();
+  });
+  return copy;
+}
+
+void close_all_descriptors(ProcessId process) {
+  get_table(process).for_each_descriptor([&](int descriptor) { clear_entry(descriptor, process); });
+}
+
 void replace_standard_input(OpenFile& file) {
   ++file.reference_count;
   table.files[STDIN_FILENO] = &file;
@@ -293,7 +330,7 @@ void replace_standard_input(OpenFile& file) {
 
 void check_descriptor_use(int descriptor, bool is_stream_write) {
   if (!is_in_table(descriptor)) return;
-  if (const CheckedBytes* bytes = table.checked_bytes[descriptor]) {
+  if (const CheckedBytes* bytes = get_table().checked_bytes[descriptor]) {
     heddle_check_read(is_stream_write ? &bytes->stream_write : &bytes->other_use, 1);
   }
 }
@@ -301,7 +338,7 @@ void check_descriptor_use(int descriptor, bool is_stream_write) {
 void begin_descriptor_step(int descriptor, bool is_stream_write) {
   if (!is_in_table(descriptor)) return begin_step(nullptr);
   // A trace shows the object as descriptor_table plus the descriptor's number.
-  if (!table.flags[descriptor].is_unscheduled)
+  if (!get_table().flags[descriptor].is_unscheduled)
     begin_step(to_pointer(to_address(&table) + descriptor));
   check_descriptor_use(descriptor, is_stream_write);
 }

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/epoll.h>
 
+#include "runtime/guest/kernel/core/kernel_process.h"
 #include "runtime/guest/kernel/core/scheduling.h"
 #include "runtime/guest/kernel/core/user_memory.h"
 
@@ -82,9 +83,20 @@ struct OpenFile {
 // Keeps a file open during a call that may block, even if another thread closes its descriptor.
 class FileReference {
  public:
-  explicit FileReference(OpenFile& file) : file_(file) { ++file.reference_count; }
+  explicit FileReference(OpenFile& file) : file_(file) {
+    ++file.reference_count;
+    KernelThread& thread = get_kernel_thread();
+    if (thread.held_file_count < thread.held_files.size())
+      thread.held_files[thread.held_file_count] = &file;
+    ++thread.held_file_count;
+  }
   FileReference(const FileReference&) = delete;
-  ~FileReference() { file_.drop_reference(); }
+  ~FileReference() {
+    KernelThread& thread = get_kernel_thread();
+    if (thread.held_file_count != 0)
+      --thread.held_file_count;  // It is 0 after a fork in a handler.
+    file_.drop_reference();
+  }
 
  private:
   OpenFile& file_;
@@ -98,6 +110,10 @@ OpenFile* find_file_or_path(int descriptor);
 // O_CLOEXEC matters. Calls on the descriptor are steps if `is_scheduled`.
 int install_file(OpenFile* file, int flags, bool is_scheduled = true);
 int close_descriptor(int descriptor);
+// Returns a copy of the current process's table for a child.
+DescriptorTable* copy_descriptors();
+// For the end of `process`.
+void close_all_descriptors(ProcessId process);
 // For the host, before the program starts.
 void replace_standard_input(OpenFile& file);
 // Installs two files and stores their descriptors in the program's array. Returns 0 or an error.

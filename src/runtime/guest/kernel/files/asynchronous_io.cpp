@@ -12,6 +12,7 @@
 #include "runtime/guest/kernel/descriptors/polling.h"
 #include "runtime/guest/kernel/faults/crash_points.h"
 #include "runtime/guest/kernel/files/inode.h"
+#include "runtime/guest/kernel/processes/processes.h"
 #include "runtime/guest/kernel/signals.h"
 #include "runtime/guest/state.h"
 
@@ -192,6 +193,7 @@ int create_io_context(uint32_t event_count, aio_context_t* pointer) {
   if (const int error = load_from_user(id, pointer)) return error;
   if (id != 0 || event_count == 0) return -EINVAL;
   if (event_count > kMaxIoEventCount) return -EAGAIN;
+  forbid_fork("io_setup in a program that forks");
   IoContext* context = create_object<IoContext>();
   // The kernel doubles the count, and its ring fills whole pages.
   context->capacity =
@@ -207,7 +209,7 @@ int destroy_io_context(uint64_t id) {
   remove_node(asynchronous_io.contexts, context, &IoContext::next);
   context->is_destroyed = true;
   wake_threads(context->waiters);
-  uint64_t& blocked_mask = get_guest_thread().signals.blocked_mask;
+  uint64_t& blocked_mask = get_kernel_thread().blocked_signals;
   const uint64_t previous_mask = std::exchange(blocked_mask, UINT64_MAX);
   bool& is_cancellation_disabled = get_guest_thread().cancellation.is_disabled;
   const bool was_disabled = std::exchange(is_cancellation_disabled, true);

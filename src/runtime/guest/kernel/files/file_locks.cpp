@@ -11,7 +11,7 @@
 namespace heddle::runtime {
 
 struct FileLock {
-  const OpenFile* owner;
+  LockOwner owner;
   AddressRange range;
   int type;  // F_RDLCK, F_WRLCK or F_UNLCK
   FileLock* next = nullptr;
@@ -72,14 +72,36 @@ void apply_request(Inode& inode, FileLock request) {
   }
 }
 
+// Whether `owner` waits, directly or through others, for a record lock of the current process. Like
+// Linux, this follows one waiting thread of each process, and at most 10 processes.
+bool is_lock_cycle(ProcessId owner) {
+  constexpr int kMaxChainLength = 10;
+  for (int length = 0; length <= kMaxChainLength; ++length) {
+    ThreadId thread = find_process_thread(owner, owner);
+    while (thread != ThreadSet::kEnd &&
+           !(get_kernel_thread(thread).is_waiting && get_kernel_thread(thread).awaited_lock_owner))
+      thread = find_process_thread(owner, thread + 1);
+    if (thread == ThreadSet::kEnd) return false;
+    owner = get_kernel_thread(thread).awaited_lock_owner.value_or(0);
+    if (owner == get_current_process()) return true;
+  }
+  return false;
+}
+
 int set_lock(int descriptor, OpenFile& file, const FileLock& request, bool may_block) {
   const FileReference reference(file);
-  while (request.type != F_UNLCK && find_conflict(*file.inode, request) != nullptr) {
+  while (const FileLock* conflict =
+             request.type != F_UNLCK ? find_conflict(*file.inode, request) : nullptr) {
     if (!may_block) return -EAGAIN;
+    if (request.owner.file == nullptr && conflict->owner.file == nullptr) {
+      if (is_lock_cycle(conflict->owner.process)) return -EDEADLK;
+      get_kernel_thread().awaited_lock_owner = conflict->owner.process;
+    }
     begin_wait_description();
     describe_descriptor(descriptor, file);
-    if (const int error = wait_in_queue(file.inode->lock_waiters))
-      return error == -EINTR ? -kRestartError : error;
+    const int error = wait_in_queue(file.inode->lock_waiters);
+    get_kernel_thread().awaited_lock_owner.reset();
+    if (error != 0) return error == -EINTR ? -kRestartError : error;
   }
   apply_request(*file.inode, request);
   return 0;
@@ -105,9 +127,9 @@ int lock_whole_file(int descriptor, int operation) {
   OpenFile* file = find_file(descriptor);
   if (file == nullptr) return -EBADF;
   // A conversion is not atomic: the old lock is lost even if the new one is unavailable.
-  apply_request(*file->inode, {file, kWholeFileRange, F_UNLCK});
+  apply_request(*file->inode, {{file}, kWholeFileRange, F_UNLCK});
   if (kind == LOCK_UN) return 0;
-  return set_lock(descriptor, *file, {file, kWholeFileRange, kind == LOCK_EX ? F_WRLCK : F_RDLCK},
+  return set_lock(descriptor, *file, {{file}, kWholeFileRange, kind == LOCK_EX ? F_WRLCK : F_RDLCK},
                   kind == operation);
 }
 
@@ -115,14 +137,17 @@ int control_record_lock(int descriptor, OpenFile& file, int command, struct floc
   struct flock lock {};
   if (const int error = load_from_user(lock, pointer)) return error;
   const bool is_query = command == F_GETLK || command == F_OFD_GETLK;
-  FileLock request{command >= F_OFD_GETLK ? &file : nullptr, {}, lock.l_type};
+  FileLock request{
+      command >= F_OFD_GETLK ? LockOwner{&file} : LockOwner{.process = get_current_process()},
+      {},
+      lock.l_type};
   if (const int error = compute_lock_range(file, lock, request.range)) return error;
   if (lock.l_type != F_RDLCK && lock.l_type != F_WRLCK && (is_query || lock.l_type != F_UNLCK))
     return -EINVAL;
   if (!is_query && ((lock.l_type == F_RDLCK && !file.is_readable()) ||
                     (lock.l_type == F_WRLCK && !file.is_writable())))
     return -EBADF;
-  if (request.owner != nullptr && lock.l_pid != 0) return -EINVAL;
+  if (request.owner.file != nullptr && lock.l_pid != 0) return -EINVAL;
   if (!is_query)
     return set_lock(descriptor, file, request, command == F_SETLKW || command == F_OFD_SETLKW);
 
@@ -132,12 +157,12 @@ int control_record_lock(int descriptor, OpenFile& file, int command, struct floc
     lock.l_whence = SEEK_SET;
     lock.l_start = conflict->range.begin;
     lock.l_len = conflict->range.end == kEndOffset ? 0 : conflict->range.size();
-    lock.l_pid = conflict->owner == nullptr ? getpid() : -1;
+    lock.l_pid = conflict->owner.file == nullptr ? to_kernel_id(conflict->owner.process) : -1;
   }
   return store_to_user(pointer, lock);
 }
 
-void remove_locks(Inode& inode, const OpenFile* owner) {
+void remove_locks(Inode& inode, LockOwner owner) {
   if (inode.locks != nullptr) apply_request(inode, {owner, {0, UINT64_MAX}, F_UNLCK});
 }
 

@@ -1,5 +1,6 @@
 #include "runtime/guest/kernel/files/file_mappings.h"
 
+#include "runtime/guest/heap/mappings.h"
 #include "runtime/guest/host_calls.h"
 
 namespace heddle::runtime {
@@ -8,6 +9,14 @@ namespace {
 FileMapping*& get_mapping_list(uint64_t address) {
   const uint64_t thread = kAnonymousMappings.get_slot_index(address);
   return get_kernel_thread(thread < kMaxThreadCount ? thread : 0).mappings;
+}
+
+// The model could change only the current process's version of the pages.
+void refuse_inherited_copy(const FileMapping& mapping, AddressRange offsets) {
+  if (mapping.is_copy && intersect_ranges(mapping.offsets, offsets).size() != 0 &&
+      find_inheritance(mapping.get_addresses()) != Inheritance::kNone) {
+    refuse_feature("a change of a file with a writable private mapping that a child has inherited");
+  }
 }
 
 void outdate_page(FileMapping& mapping, AddressRange page) {
@@ -132,6 +141,7 @@ uint64_t fill_mapped_holes(Inode& inode, uint64_t max_size) {
 void outdate_private_pages(const Inode& inode, AddressRange offsets) {
   for (FileMapping* mapping = inode.mappings; mapping != nullptr; mapping = mapping->next_of_file) {
     if (!mapping->is_copy) continue;
+    refuse_inherited_copy(*mapping, offsets);
     const AddressRange part = intersect_ranges(mapping->offsets, offsets);
     const uint64_t end =
         part.size() != 0 ? std::min(part.end, inode.content.get_page_aligned_size()) : 0;
@@ -146,6 +156,7 @@ void update_mappings(const Inode& inode, AddressRange offsets, uint64_t old_size
   const uint64_t new_end = inode.content.get_page_aligned_size();
   const AddressRange resized_pages{std::min(old_end, new_end), std::max(old_end, new_end)};
   for (FileMapping* mapping = inode.mappings; mapping != nullptr; mapping = mapping->next_of_file) {
+    refuse_inherited_copy(*mapping, resized_pages);
     protect_outdated_pages(*mapping);
     reload_mapping(*mapping, mapping->is_copy ? intersect_ranges(offsets, resized_pages) : offsets);
     if (mapping->outdated_offsets != nullptr) mapping->outdated_offsets->erase(resized_pages);

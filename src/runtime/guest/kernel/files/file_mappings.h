@@ -14,6 +14,10 @@ struct FileMapping {
   AddressRange get_addresses() const { return {address, address + offsets.size()}; }
   bool can_change_file() const { return is_shared && protection == PageProtection::kReadWrite; }
 
+  bool has_other_process() const {
+    return processes.size() != (processes.contains(get_current_process()) ? 1 : 0);
+  }
+
   OpenFile* file;
   uint64_t address;
   AddressRange offsets;  // Whole pages.
@@ -21,6 +25,10 @@ struct FileMapping {
   bool is_shared;
   // It is private, and is or was writable. Changes of the file's existing pages do not reach it.
   bool is_copy;
+  // The processes that have it. Unless it is a copy, they share its pages.
+  ThreadSet processes{};
+  OrderingClock
+      unmapping_clock{};    // Orders the last of those processes to unmap it after the others.
   bool is_aliased = false;  // A real memory file backs it.
   // The pages with PageProtection::kOutdated, or null. The parts of a split mapping share the set.
   OffsetSet* outdated_offsets = nullptr;
@@ -31,6 +39,19 @@ struct FileMapping {
 
 // Returns the mapping with the lowest address among those that overlap `addresses`, or null.
 FileMapping* find_mapping(AddressRange addresses);
+// Gives `child` the mappings of the current process.
+void inherit_mappings(ProcessId child);
+// For the end of `process`.
+void release_mappings(ProcessId process);
+
+// Calls visit(FileMapping&) for the mappings of all processes. It may remove its argument.
+void for_each_mapping(auto visit) {
+  for (ThreadId thread = 0, count = count_threads(); thread < count; ++thread) {
+    for (FileMapping* mapping = get_kernel_thread(thread).mappings; mapping != nullptr;)
+      visit(*std::exchange(mapping, mapping->next_of_thread));
+  }
+}
+
 // These two update the lists of mappings and the file's reference count, and nothing else.
 FileMapping& add_mapping(const FileMapping& value);
 void remove_mapping(FileMapping& mapping);

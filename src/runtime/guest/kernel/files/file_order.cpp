@@ -1,11 +1,10 @@
 #include "runtime/guest/kernel/files/file_order.h"
 
-#include <sys/single_threaded.h>
-
 #include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/faults/durability.h"
 #include "runtime/guest/kernel/faults/fault_policy.h"
 #include "runtime/guest/kernel/files/file_mappings.h"
+#include "runtime/guest/state.h"
 
 namespace heddle::runtime {
 namespace {
@@ -25,9 +24,8 @@ timespec publish_change(Inode& inode, const FileAccess& change) {
 }  // namespace
 
 FileAccess prepare_write(Inode& inode, AddressRange offsets) {
-  FileAccess write{.can_tear = __libc_single_threaded == 0,
-                   .old_size = inode.content.get_size(),
-                   .offsets = offsets};
+  FileAccess write{
+      .can_tear = !is_only_thread(), .old_size = inode.content.get_size(), .offsets = offsets};
   const AddressRange saved_offsets = write.get_saved_offsets();
   if (!write.can_tear || saved_offsets.size() == 0) return write;
   uint64_t& saved_offset = get_kernel_thread().saved_offset;

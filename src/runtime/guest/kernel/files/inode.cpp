@@ -1,5 +1,6 @@
 #include "runtime/guest/kernel/files/inode.h"
 
+#include "runtime/guest/process_variables.h"
 #include "runtime/host/support/hash.h"
 
 namespace heddle::runtime {
@@ -27,6 +28,7 @@ const DirectoryEntry* find_first_entry(const DirectoryEntry* entry, uint64_t has
 
 constinit FileSystem file_system{};
 constinit ProcessFiles process_files{};
+HEDDLE_PROCESS_VARIABLE(process_files);
 
 // A hash is also an offset in the directory. The offsets 0 and 1 are those of "." and "..".
 uint64_t hash_name(std::string_view name) {

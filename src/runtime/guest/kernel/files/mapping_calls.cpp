@@ -167,19 +167,40 @@ void free_pages(const FileMapping& mapping) {
     call_service(Service::kRelease, mapping.get_bytes(0) - 1);
   } else {
     const SystemCall call{SYS_munmap, {mapping.address, mapping.offsets.size()}};
-    call_service(Service::kSystemCall, &call);
+    if (!emulate_inherited_memory_call(call)) call_service(Service::kSystemCall, &call);
   }
 }
 
-int64_t unmap_file(FileMapping& mapping) {
+// The pages stay until the last process has unmapped them.
+void unmap_in_process(FileMapping& mapping, ProcessId process) {
+  if (!mapping.processes.contains(process)) return;
+  mapping.processes.erase(process);
+
+  if (!mapping.processes.empty()) {
+    if (mapping.can_change_file())
+      publish_content_change(
+          mapping.get_inode(),
+          {.properties = kMappedStoreProperty, .old_size = mapping.get_inode().content.get_size()});
+    return mapping.unmapping_clock.release();
+  }
+  mapping.unmapping_clock.acquire();
   detach_mapping(mapping);
-  free_pages(mapping);
+  // A child may have a version of a copy, and the caller may be another process.
+  if (!mapping.is_copy || process == get_current_process()) free_pages(mapping);
+}
+
+int64_t unmap_file(FileMapping& mapping) {
+  unmap_in_process(mapping, get_current_process());
   return 0;
 }
 
 // Prepares for MAP_FIXED. `replacement` is null for anonymous memory.
 void detach_replaced_mappings(AddressRange addresses, const FileMapping* replacement) {
+  if (find_inheritance(addresses) != Inheritance::kNone)
+    refuse_feature("mmap over memory that a fork has inherited");
   const auto visit_mapping = [&](FileMapping& mapping) {
+    if (mapping.has_other_process())
+      refuse_feature("mmap over a mapping that another process has too");
     // Other threads may go on using pages that keep their content.
     const bool keeps_content = replacement != nullptr && replacement->is_shared &&
                                mapping.is_shared &&
@@ -235,11 +256,30 @@ int64_t allocate_pages(FileMapping& mapping, uint64_t flags) {
   return 0;
 }
 
+// Two addresses for one page would prevent memoization. So a process joins another one's equal
+// writable mapping, at the same address. Returns null if there is none.
+FileMapping* find_joinable_mapping(const FileMapping& mapping) {
+  if (!guest_process.has_forked || !mapping.can_change_file()) return nullptr;
+  FileMapping* other = mapping.get_inode().mappings;
+  while (other != nullptr && !(other->can_change_file() && other->offsets == mapping.offsets &&
+                               !other->processes.contains(get_current_process())))
+    other = other->next_of_file;
+  return other;
+}
+
 // The mapping starts with `private_bytes` instead of the file's content.
 int64_t create_mapping(FileMapping mapping, uint64_t flags,
                        std::span<const uint8_t> private_bytes = {}) {
   Inode& inode = mapping.get_inode();
   observe_file(inode, kMappedStoreProperty, mapping.offsets);
+  if (FileMapping* other = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == 0
+                               ? find_joinable_mapping(mapping)
+                               : nullptr) {
+    other->processes.insert(get_current_process());
+    return other->address;
+  }
+  mapping.processes = {};
+  mapping.processes.insert(get_current_process());
   if (mapping.can_change_file()) watch_mapped_stores(inode);
   copy_from_mappings(inode, mapping.offsets);
   if (const int64_t error = allocate_pages(mapping, flags)) return error;
@@ -319,6 +359,9 @@ int64_t protect_mapping(FileMapping& mapping, PageProtection protection) {
   if (protection == mapping.protection) return 0;
   const bool is_writable = protection == PageProtection::kReadWrite;
   if (is_writable && mapping.is_shared && !mapping.file->is_writable()) return -EACCES;
+  if (mapping.has_other_process() ||
+      find_inheritance(mapping.get_addresses()) == Inheritance::kCopied)
+    refuse_feature("mprotect of a mapping that another process has too");
   refuse_outdated_pages(mapping);
   flush_mapping(mapping);
   mapping.protection = protection;
@@ -469,5 +512,18 @@ constexpr ModelledCall kMappingTable[] = {
 }  // namespace
 
 constinit const CallList kMappingCalls = kMappingTable;
+
+void inherit_mappings(ProcessId child) {
+  for_each_mapping([&](FileMapping& mapping) {
+    const bool is_inherited = mapping.processes.contains(get_current_process());
+    if (is_inherited) mapping.processes.insert(child);
+    call_service(Service::kInheritPages, to_pointer(mapping.address), mapping.offsets.size(),
+                 is_inherited && mapping.is_copy ? 0 : 1);
+  });
+}
+
+void release_mappings(ProcessId process) {
+  for_each_mapping([&](FileMapping& mapping) { unmap_in_process(mapping, process); });
+}
 
 }  // namespace heddle::runtime

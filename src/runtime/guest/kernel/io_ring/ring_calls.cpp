@@ -4,6 +4,7 @@
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/descriptors/polling.h"
 #include "runtime/guest/kernel/io_ring/ring_state.h"
+#include "runtime/guest/kernel/processes/processes.h"
 #include "runtime/guest/kernel/signals.h"
 
 // Null unless the program contains libuv.
@@ -65,6 +66,7 @@ int create_ring(uint32_t entry_count, io_uring_params* pointer) {
   if (const int error = load_from_user(parameters, pointer)) return error;
   if (is_libuv_probe(entry_count, parameters)) return -ENOSYS;
   if (!has_modelled_files()) refuse_feature("io_uring outside `heddle run`");
+  forbid_fork("io_uring in a program that forks");
   const uint32_t flags = parameters.flags;
   if ((flags & ~kKnownSetupFlags) != 0 ||
       (flags & (kDeferTaskRunFlag | kSingleIssuerFlag)) == kDeferTaskRunFlag ||

@@ -73,6 +73,7 @@ int listen_on_socket(int descriptor, uint32_t backlog) {
   if (socket->is_tcp() && has_address_conflict(*socket, socket->local_address)) return -EADDRINUSE;
   socket->state = State::kListening;
   socket->has_listened = true;
+  socket->process = get_current_process();
   socket->backlog = std::min<uint32_t>(backlog, SOMAXCONN);
   socket->state_clock.release();
   wake_threads(socket->waiters[1]);
@@ -84,6 +85,8 @@ void add_connection(Socket& client, Socket& listener) {
   server->local_address = client.is_unix() ? listener.local_address : client.remote_address;
   server->remote_address = client.local_address;
   server->progress = Progress::kConnected;
+  server->process = listener.process;
+  client.process = get_current_process();
   if (client.is_tcp()) {
     server->is_accepted = true;
     server->next_connection = std::exchange(listener.next_connection, server);

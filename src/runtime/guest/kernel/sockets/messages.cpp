@@ -1,7 +1,5 @@
 // Sending, receiving and readiness.
 
-#include <sys/single_threaded.h>
-
 #include <algorithm>
 #include <climits>
 #include <csignal>
@@ -11,6 +9,7 @@
 #include "runtime/guest/kernel/faults/fault_policy.h"
 #include "runtime/guest/kernel/signals.h"
 #include "runtime/guest/kernel/sockets/buffer_space.h"
+#include "runtime/guest/state.h"
 
 namespace heddle::runtime {
 namespace {
@@ -48,7 +47,7 @@ int64_t send_packets(Socket& socket, Transfer& transfer) {
   if (transfer.get_remaining_size() == 0) return error;
   const FileReference reference(socket);
   while (error == 0 && transfer.get_remaining_size() != 0) {
-    if (socket.is_unix() && __libc_single_threaded == 0 && has_stream_space(socket)) {
+    if (socket.is_unix() && !is_only_thread() && has_stream_space(socket)) {
       begin_step(&socket);
       if (socket.is_send_shut_down || socket.peer->is_receive_shut_down) {
         return fail_broken_connection(socket, transfer);

@@ -114,7 +114,9 @@ OptionValue read_socket_property(Socket& socket, int name) {
     case SO_ACCEPTCONN:
       return {.number = socket.state == Socket::State::kListening ? 1 : 0};
     default:
-      return {.credentials = {getpid(), getuid(), getgid()}};
+      return {
+          .credentials = {to_kernel_id((socket.peer != nullptr ? *socket.peer : socket).process),
+                          getuid(), getgid()}};
   }
 }
 

@@ -61,6 +61,8 @@ struct Socket final : OpenFile {
   OrderingClock state_clock;
   Socket* peer = nullptr;  // It stays set when the peer is closed.
   bool is_closed = false;
+  // For SO_PEERCRED: the process that has created the socket, or has made it listen or connect.
+  ProcessId process = get_current_process();
   SocketAddress local_address;
   SocketAddress remote_address;  // Not for Unix sockets, whose peer may bind later.
   PacketQueue queue;

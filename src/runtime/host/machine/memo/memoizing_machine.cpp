@@ -46,6 +46,7 @@ void MemoizingMachine::take_snapshot(Detector& detector, UndoLog& undo_log) {
                          segment_collector_);
   watched_granules_ = &detector.get_watched_granules();
   has_snapshot_ = true;
+  process_pages_.replace_native_tracking();
   memory_.start_tracking(native_machine_.get_protections());
   fixed_host_bytes_ = get_heap_bytes();
   discard_memory(kShadow);
@@ -153,8 +154,10 @@ const SegmentResult& MemoizingMachine::apply_entry(const SegmentEntry& entry,
                                                    std::optional<uint64_t> position) {
   const SegmentResult* result = &entry.result;
   const bool is_watched = watched_accesses_->has_watched_access(entry);
-  const bool needs_rerun = is_watched || is_fault(result->request);
-  if (position && needs_rerun) memory_.roll_back(*position);
+  const bool needs_old_memory =
+      is_watched || is_fault(result->request) || process_pages_.is_tracking();
+  if (position && needs_old_memory) memory_.roll_back(*position);
+  if (process_pages_.is_tracking()) process_pages_.note_writes(entry);
   if (is_fault(result->request)) {
     follower_->end_tape();
     is_in_segment_ = true;
@@ -172,8 +175,8 @@ const SegmentResult& MemoizingMachine::apply_entry(const SegmentEntry& entry,
   } else {
     follower_->end_tape();
   }
-  if (!position || needs_rerun) entry.outputs.write_to_memory(memory_);
-  if (is_finished && !position) follower_->find_reference();
+  if (!position || needs_old_memory) entry.outputs.write_to_memory(memory_);
+  if (is_finished && !position && !has_forked()) follower_->find_reference();
   return *result;
 }
 
@@ -219,7 +222,8 @@ SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
   timer.emplace(counters_[kRecordTicks]);
   Request& request = result.request;
   // Native code would reach the end of the stack earlier, in a callback.
-  if (is_fault(request) && !get_stack_range(key.thread).contains(result.context.rsp - kPageSize)) {
+  if (is_fault(request) &&
+      !get_stack_range(key.thread, key.context).contains(result.context.rsp - kPageSize)) {
     result = request_replay("a stack overflow, or a fault on another stack", key.context);
   }
   SegmentEntry& entry =
@@ -290,6 +294,7 @@ inline bool MemoizingMachine::read_part(WordPart part, uint64_t& value) {
 bool MemoizingMachine::write_parts(const WordWrite& write) {
   if (!has_snapshot_) return native_machine_.write_word(write);
   return for_each_word_part(write.address, write.size, [&](WordPart part, uint64_t shift) {
+    if (process_pages_.is_tracking()) process_pages_.note_write(part.address);
     return permits_access(memory_.get_protections().get_value(part.address / kPageSize), true) &&
            follower_->write_word(part, static_cast<uint64_t>(write.value >> shift));
   });
@@ -356,6 +361,15 @@ void MemoizingMachine::load_memory(AddressRange range) {
        ++page) {
     memory_.load_page(page);
   }
+}
+
+SwitchableMemory& MemoizingMachine::get_switchable_memory() {
+  if (!has_snapshot_) return native_machine_.get_switchable_memory();
+  if (!has_forked()) {
+    follower_->apply_writes();
+    follower_->end_tape();
+  }
+  return process_pages_;
 }
 
 void MemoizingMachine::forget_parts() {

@@ -8,6 +8,7 @@
 #include "runtime/host/machine/memo/segment_cache.h"
 #include "runtime/host/machine/memo/segment_recorder.h"
 #include "runtime/host/machine/memo/shared_segment_cache.h"
+#include "runtime/host/machine/memo/versioned_process_pages.h"
 #include "runtime/host/machine/memo/watched_access_cache.h"
 #include "runtime/host/machine/native/native_machine.h"
 #include "runtime/host/machine/tape/tape_follower.h"
@@ -60,6 +61,8 @@ class MemoizingMachine final : public Machine {
   uint64_t hash_unreadable_pages() const override;
   void load_memory(AddressRange range) override;
   void prepare_thread(ThreadId thread) override { native_machine_.prepare_thread(thread); }
+  SwitchableMemory& get_switchable_memory() override;
+  bool has_forked() const { return process_pages_.has_forked(); }
   void note_query_input(AddressRange range) override;
   void note_return_addresses(std::span<const uint64_t> stack_pointers) override;
   bool verify_host_access(const PageAccess& access) override;
@@ -76,7 +79,9 @@ class MemoizingMachine final : public Machine {
   Position mark_position();
   void roll_back(Position position);
   // Call at the end of a schedule in which the race filter has suspected only watched granules.
-  void offer_tape() { follower_->offer_tape(); }
+  void offer_tape() {
+    if (!has_forked()) follower_->offer_tape();
+  }
   uint64_t get_segments_hash() const { return follower_->get_segments_hash(); }
 
   uint64_t get_miss_tick_count() const {
@@ -152,6 +157,7 @@ class MemoizingMachine final : public Machine {
   bool is_in_segment_ = false;
   const GranuleSet* watched_granules_ = nullptr;
   VersionedMemory memory_;
+  VersionedProcessPages process_pages_{memory_, native_machine_.get_switchable_memory()};
   SegmentParts parts_;
   SegmentRecorder recorder_{memory_, parts_};
   SegmentCache cache_;

@@ -12,7 +12,10 @@ namespace {
 
 // The debugger finds thread-local variables through the %fs base, which is main's after a segment.
 void select_guest_tls(ThreadId thread, const Context& context) {
-  asm volatile("wrfsbase %0" : : "r"(get_descriptor_address(thread, context.tls_source_thread)));
+  asm volatile(
+      "wrfsbase %0"
+      :
+      : "r"(get_descriptor_address(get_thread_area(thread, context), context.tls_source_thread)));
 }
 
 }  // namespace

@@ -94,6 +94,8 @@ void NativeMachine::handle_system_call() {
   if (result.refusal == nullptr && result.value >= 0 && !update_aliases(call, result.value)) {
     result.refusal = "unmapping more than 8 TiB of pages that have several mappings";
   }
+  if (result.refusal == nullptr && result.value >= 0)
+    process_pages_.get_mappings().note_system_call(call, result.value);
   if (result.snapshot_obstacle != nullptr) snapshot_obstacle_ = result.snapshot_obstacle;
   can_fork_ &= !result.prevents_fork;
   set_system_call_result(call, result.value, result_);

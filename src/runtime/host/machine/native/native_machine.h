@@ -1,6 +1,7 @@
 // The Machine of the replay executor: the program's own code runs on its own memory.
 #pragma once
 
+#include "runtime/host/machine/native/native_process_pages.h"
 #include "runtime/host/machine/native/page_protections.h"
 #include "runtime/host/model/machine.h"
 #include "runtime/host/shadow/collector.h"
@@ -18,6 +19,7 @@ class NativeMachine : public Machine {
   }
   void load_memory(AddressRange /*range*/) override {}
   void prepare_thread(ThreadId thread) override;
+  NativeProcessPages& get_switchable_memory() override { return process_pages_; }
 
   const char* get_snapshot_obstacle() const { return snapshot_obstacle_; }
   // Whether a forked child would get an exact and private copy of the guest.
@@ -51,6 +53,7 @@ class NativeMachine : public Machine {
   AccessCollector collector_;
   SegmentResult result_;
   PageProtections protections_;
+  NativeProcessPages process_pages_{protections_};
   PageRange exempt_pages_;  // Writable during the next segment, whatever their protection.
   ThreadId running_thread_ = 0;
   std::array<ObjectAddresses, kMaxThreadCount> objects_{};

@@ -51,13 +51,16 @@ bool has_few_lines(std::span<const PageAccess> accesses) {
 void prepare_control_block(ThreadId thread, const Context& context, Word reply) {
   ControlBlock& block = get_control_block();
   block.context = context;
+  block.helper_context.tls_source_thread = context.tls_source_thread;
+  block.helper_context.inherited_area = context.inherited_area;
   block.access_budget = get_access_limit();
   const bool is_later_part = context.rip == to_address(heddle_begin_part);
   block.parts = {.budget_at_allocator_call = block.access_budget,
                  .register_area = get_scope_table(thread).begin - kRegisterAreaSize,
                  .is_divisible = is_later_part,
                  .continues_computation = is_later_part && reply >= kContinuedComputationFlag};
-  block.thread_pointer = get_descriptor_address(thread, context.tls_source_thread);
+  block.thread_pointer =
+      get_descriptor_address(get_thread_area(thread, context), context.tls_source_thread);
   block.heap_activity = {};
 }
 
@@ -103,7 +106,7 @@ void run_short_segment(ThreadId thread, const Context& context, Word reply, uint
 
 SegmentResult collect_segment(ThreadId thread, AccessCollector& collector) {
   const ControlBlock& block = get_control_block();
-  collector.collect_marks(get_stack_range(thread));
+  collector.collect_marks(get_stack_range(thread, block.context));
   return {.context = block.context,
           .request = block.request,
           .accesses = collector.get_accesses(),

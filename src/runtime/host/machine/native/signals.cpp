@@ -8,6 +8,7 @@
 
 #include "runtime/abi/libc_calls.h"
 #include "runtime/host/machine/native/breakpoint.h"
+#include "runtime/host/machine/native/native_process_pages.h"
 #include "runtime/host/machine/native/segment.h"
 #include "runtime/host/machine/native/shadow_faults.h"
 #include "runtime/host/machine/native/timestamp_counter.h"
@@ -60,6 +61,9 @@ void handle_fault(int signal, siginfo_t* information, void* signal_context) {
   uint64_t* registers = get_registers(signal_context);
   uint64_t& instruction = registers[REG_RIP];
   if (information->si_code <= 0) exit_with_error("received a signal from another process");
+  if (signal == SIGSEGV && information->si_code == SEGV_ACCERR &&
+      NativeProcessPages::resolve_fault(to_address(information->si_addr)))
+    return;
   if (signal == SIGTRAP && information->si_code == TRAP_TRACE) {
     return check_single_step(*static_cast<ucontext_t*>(signal_context));
   }
@@ -97,6 +101,8 @@ void handle_fault(int signal, siginfo_t* information, void* signal_context) {
              heddle_copy_or_fail(&context.rip, to_pointer(context.rsp), sizeof context.rip)) {
     context.rsp += sizeof context.rip;  // A call of an invalid address.
   }
+  context.tls_source_thread = get_control_block().context.tls_source_thread;
+  context.inherited_area = get_control_block().context.inherited_area;
   get_control_block().context = context;
   abandon_segment(Service::kCrash, nullptr, signal, address);
 }

@@ -43,11 +43,11 @@ struct RefusedCall {
 };
 
 constexpr RefusedCall kRefusedCalls[] = {
-    {SYS_clone, "fork or clone"},
+    {SYS_clone, "clone"},
     {SYS_clone3,
-     "a new process (fork or posix_spawn), or a thread that glibc creates for "
+     "a new process (posix_spawn), or a thread that glibc creates for "
      "aio_read, mq_notify or getaddrinfo_a"},
-    {SYS_fork, "fork"},
+
     {SYS_vfork, "vfork"},
     {SYS_execve, "execve"},
     {SYS_splice, "splice"},

@@ -104,9 +104,10 @@ void check_returned_frame(AccessKind kind, AddressRange range, const Context& co
   if (!status.is_watched || context.rsp == coroutine_stack_pointer) return;
   const auto is_below_all_frames = [&](const StackTrace& trace) {
     if (trace.stack_pointers.empty()) return false;
-    const bool is_whole = trace.addresses.size() == kMaxFrameCount
-                              ? unwinds_to_stack_end(get_running_thread(), context)
-                              : is_whole_trace(get_running_thread(), trace);
+    const bool is_whole =
+        trace.addresses.size() == kMaxFrameCount
+            ? unwinds_to_stack_end(get_running_thread(), context)
+            : is_whole_trace(get_thread_area(get_running_thread(), context), trace);
     if (!is_whole) coroutine_stack_pointer = context.rsp;
     return is_whole && range.begin < std::ranges::min(trace.stack_pointers);
   };

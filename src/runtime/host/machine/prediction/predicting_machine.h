@@ -57,6 +57,9 @@ class PredictingMachine final : public Machine {
   }
   uint64_t hash_unreadable_pages() const override { return real_machine_.hash_unreadable_pages(); }
   void load_memory(AddressRange range) override;
+  SwitchableMemory& get_switchable_memory() override {
+    return real_machine_.get_switchable_memory();
+  }
   void note_query_input(AddressRange range) override { real_machine_.note_query_input(range); }
   void note_return_addresses(std::span<const uint64_t> stack_pointers) override {
     real_machine_.note_return_addresses(stack_pointers);

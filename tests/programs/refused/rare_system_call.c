@@ -1,6 +1,6 @@
-// Only a schedule with a preemption creates a child process.
-// cause: fork
-#include <unistd.h>
+// Only a schedule with a preemption makes a call that is not modelled.
+// cause: inotify_init
+#include <sys/inotify.h>
 
 #include "test_threads.h"
 
@@ -10,5 +10,5 @@ static void set_ready(void) { is_ready = true; }
 
 int main(void) {
   start_thread(set_ready);
-  if (is_ready && fork() == 0) _exit(0);
+  if (is_ready) inotify_init();
 }

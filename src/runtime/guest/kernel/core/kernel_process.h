@@ -1,0 +1,78 @@
+// The kernel model's state for each process. Unlike the program's memory, it is common to all of
+// them, so one process can signal or end another.
+#pragma once
+
+#include "runtime/guest/kernel/core/kernel_thread.h"
+#include "runtime/guest/kernel/core/scheduling.h"
+#include "runtime/guest/state.h"
+
+namespace heddle::runtime {
+
+inline constexpr uint32_t kSignalCount = 64;
+
+// The kernel's struct sigaction starts with the handler and has four words.
+using SignalAction = std::array<uint64_t, 4>;
+
+// The fields of a siginfo_t for a signal from another process.
+struct SignalSource {
+  int process_id;  // 0 if there is no such signal.
+  int code;
+  int status;
+};
+
+struct DescriptorTable;
+
+struct alignas(kPageSize) KernelProcess {
+  enum class State : uint8_t { kRunning, kZombie, kReaped };
+
+  State state;
+  bool is_orphan;          // Its parent has ended.
+  bool is_death_expected;  // A failure ends only this process, and not the schedule.
+  uint8_t parent_death_signal;
+  int wait_status;  // Once it has ended.
+  ProcessId parent;
+
+  ProcessId group;
+  ProcessId session;
+  int next_timer_id;
+  uint32_t membarrier_commands;  // Those for which it has registered.
+  OrderingClock exit_clock;
+  OrderingClock child_clock;     // Of the ends of all its children.
+  DescriptorTable* descriptors;  // Null in process 0, whose table is static.
+  ThreadSet children;            // Those that it has not reaped.
+  ThreadSet child_waiters;
+  ThreadSet inherited_threads;  // Those of its ancestors whose stacks and heaps it has copied.
+  uint64_t pending_signals;     // Those that every thread blocks.
+  std::array<SignalAction, kSignalCount> signal_actions;
+  std::array<SignalSource, kSignalCount> signal_sources;
+};
+
+extern std::array<KernelProcess, kMaxThreadCount> kernel_processes;
+
+inline ProcessId get_current_process() { return get_kernel_thread().process; }
+
+inline KernelProcess& get_kernel_process(ProcessId process = get_current_process()) {
+  return kernel_processes[process];
+}
+
+inline bool is_own_thread(ThreadId thread) {
+  return get_kernel_thread(thread).process == get_current_process();
+}
+
+// Whether the current process has the stack and the heap of `thread`.
+inline bool has_thread_memory(ThreadId thread) {
+  return is_own_thread(thread) || get_kernel_process().inherited_threads.contains(thread);
+}
+
+// As find_unfinished_thread, among the threads of `process`.
+inline ThreadId find_process_thread(ProcessId process, ThreadId minimum) {
+  ThreadId thread = find_unfinished_thread(minimum);
+  while (thread != ThreadSet::kEnd && get_kernel_thread(thread).process != process)
+    thread = find_unfinished_thread(thread + 1);
+  return thread;
+}
+
+// Of a thread, a process, a process group or a session.
+inline int to_kernel_id(ThreadId number) { return kVirtualProcessId + static_cast<int>(number); }
+
+}  // namespace heddle::runtime

@@ -1,0 +1,90 @@
+// The thread that ends a process releases all its resources, even if it is of another process.
+
+#include <sys/wait.h>
+#include "runtime/guest/host_calls.h"
+#include "runtime/guest/kernel/descriptors/open_file.h"
+#include "runtime/guest/kernel/files/file_mappings.h"
+#include "runtime/guest/kernel/processes/processes.h"
+#include "runtime/guest/kernel/signal_timers.h"
+#include "runtime/guest/kernel/signals.h"
+
+namespace heddle::runtime {
+
+namespace {
+
+void release_thread_files(ThreadId thread) {
+  KernelThread& state = get_kernel_thread(thread);
+  state.is_waiting = false;
+  const size_t count =
+      std::min<size_t>(std::exchange(state.held_file_count, 0), state.held_files.size());
+  for (OpenFile* file : std::span(state.held_files).first(count)) file->drop_reference();
+}
+
+// init adopts them, and reaps them as soon as they end.
+void orphan_children(ProcessId parent) {
+  for (const ThreadSet children = std::exchange(get_kernel_process(parent).children, {});
+       ProcessId child : children) {
+    KernelProcess& process = get_kernel_process(child);
+    process.is_orphan = true;
+    if (process.state == KernelProcess::State::kZombie)
+      process.state = KernelProcess::State::kReaped;
+    if (process.parent_death_signal != 0)
+      send_signal(child, process.parent_death_signal, {to_kernel_id(parent), SI_USER});
+  }
+}
+
+void notify_parent(ProcessId child) {
+  KernelProcess& process = get_kernel_process(child);
+  KernelProcess& parent = get_kernel_process(process.parent);
+  const auto& [handler, flags, restorer, mask] = parent.signal_actions[SIGCHLD];
+  const bool is_ignored = handler == to_address(SIG_IGN);
+  if (process.is_orphan || is_ignored || (flags & SA_NOCLDWAIT) != 0) {
+    process.state = KernelProcess::State::kReaped;
+    parent.children.erase(child);
+  }
+  if (process.is_orphan) return;
+  parent.child_clock.release();
+  wake_child_waiters(process.parent);
+  if (!is_ignored) send_signal(process.parent, SIGCHLD, describe_child_end(child));
+}
+
+}  // namespace
+
+void end_process(ProcessId process, int wait_status) {
+  KernelProcess& state = get_kernel_process(process);
+  state.state = KernelProcess::State::kZombie;
+  state.wait_status = wait_status;
+  note_hidden_change();
+  call_service(Service::kEndProcess, nullptr, process);
+  for (ThreadId thread = process, count = count_threads(); thread < count; ++thread) {
+    if (get_kernel_thread(thread).process == process) release_thread_files(thread);
+  }
+  disarm_timers(process);
+  release_mappings(process);
+  close_all_descriptors(process);
+  state.exit_clock.release();
+  orphan_children(process);
+  notify_parent(process);
+}
+
+void leave_ended_process() {
+  if (get_kernel_process().state != KernelProcess::State::kRunning)
+    call_service(Service::kLeaveProcess);
+}
+
+void exit_child(int exit_code) {
+  heddle_call_host({.operation = OperationKind::kProcessExit}, 0, exit_code, kDeferredExit);
+  end_process(get_current_process(), W_EXITCODE(exit_code, 0));
+  end_schedule(Service::kLeaveProcess, nullptr);
+}
+
+// The host resumes a thread here whose process has an expected death by `signal`.
+extern "C" [[noreturn]] void heddle_end_failed_process(int signal) {
+  if (get_kernel_process().signal_actions[signal][0] > to_address(SIG_IGN) && signal != SIGABRT) {
+    refuse_feature("a signal handler (sigaction) for a fault in a child");
+  }
+  end_process(get_current_process(), signal);
+  end_schedule(Service::kLeaveProcess, nullptr);
+}
+
+}  // namespace heddle::runtime

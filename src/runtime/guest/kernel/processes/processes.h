@@ -1,0 +1,38 @@
+// The life of processes: fork, exit, death by a signal, and wait.
+#pragma once
+
+#include "runtime/guest/kernel/core/kernel_process.h"
+
+namespace heddle::runtime {
+
+// Returns the child's ID in the parent and 0 in the child. Each stores the child's ID through its
+// pointer, unless that is null. The caller must keep no reference to its GuestThread or
+// KernelThread.
+int64_t fork_process(int* id_in_parent, int* id_in_child);
+
+// The process starts to use something that works only without fork, which `refusal` describes.
+void forbid_fork(const char* refusal);
+
+// exit_group in any process but 0.
+[[noreturn]] void exit_child(int exit_code);
+
+// Ends the child `process` at once with `wait_status`. That may end the caller's process too, so
+// leave_ended_process must follow.
+void end_process(ProcessId process, int wait_status);
+
+// Returns only if the current process has not ended.
+void leave_ended_process();
+
+// The running processes and the zombies.
+ThreadSet list_processes();
+
+// `selector` is the first argument of kill or wait4, in a call of `caller`.
+bool matches_selector(ProcessId process, int selector, ProcessId caller = get_current_process());
+
+// Wakes the threads of `parent` whose wait for a child has a result.
+void wake_child_waiters(ProcessId parent);
+
+// Returns the si_code and the si_status of a child that has ended.
+SignalSource describe_child_end(ProcessId child);
+
+}  // namespace heddle::runtime

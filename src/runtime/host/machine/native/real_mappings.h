@@ -1,0 +1,43 @@
+// The mappings that the loader and the real kernel have made for the guest. Only a fork needs them,
+// so the system calls are merely logged until then.
+#pragma once
+
+#include <functional>
+#include "runtime/host/machine/native/page_protections.h"
+#include "runtime/host/model/process_memory.h"
+
+namespace heddle::runtime {
+
+class RealMappings {
+ public:
+  // Call it once, before the program runs.
+  static void find_loaded_objects();
+
+  // `call` has succeeded with `result`.
+  void note_system_call(const SystemCall& call, uint64_t result);
+
+  // `protections` are those of the kernel model.
+  RealRanges list_ranges(const PageProtections& protections);
+
+  // Calls visit(range, its PROT_ flags) for the writable parts of `addresses`, which are among the
+  // ranges that a fork copies.
+  void for_each_writable_part(AddressRange addresses,
+                              const std::function<void(AddressRange, int)>& visit) const;
+
+ private:
+  struct Mapping {
+    enum class Kind : uint8_t { kUnchanged, kPrivate, kShared, kUnmapped };
+
+    Kind kind;
+    int protection_flags;
+
+    bool operator==(const Mapping&) const = default;
+  };
+
+  void apply_system_call(const SystemCall& call, uint64_t result);
+
+  std::vector<std::pair<SystemCall, uint64_t>> logged_calls_;
+  IntervalMap<Mapping> mappings_;  // By address.
+};
+
+}  // namespace heddle::runtime

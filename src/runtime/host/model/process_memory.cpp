@@ -1,0 +1,113 @@
+#include "runtime/host/model/process_memory.h"
+#include <ranges>
+#include "runtime/host/model/machine.h"
+#include "runtime/host/support/line.h"
+
+namespace heddle::runtime {
+namespace {
+
+RangeList unite_ranges(RangeList ranges, RangeSpan others) {
+  ranges.insert(ranges.end(), others.begin(), others.end());
+  return merge_ranges(std::move(ranges));
+}
+
+}  // namespace
+
+void ProcessMemory::add_inherited_range(AddressRange range, bool is_shared) {
+  (is_shared ? listed_shared_ranges_ : listed_private_ranges_)
+      .push_back({range.begin & -kPageSize, align_up(range.end, kPageSize)});
+}
+
+void ProcessMemory::copy_process(ProcessId child, ThreadId area) {
+  SwitchableMemory& memory = machine_.get_switchable_memory();
+  const RealRanges real = memory.list_real_ranges();
+  const RangeList excluded =
+      unite_ranges(unite_ranges(std::exchange(listed_shared_ranges_, {}), real.shared_ranges),
+                   real.unusable_ranges);
+  const RangeList inherited = subtract_ranges(
+      unite_ranges(std::exchange(listed_private_ranges_, {}), real.private_ranges), excluded);
+  processes_.start_process(child, area, inherited);
+
+  std::vector<const SwitchedPage*> pages;
+  for (const Version& version : versions_[processes_.get_selected()]) pages.push_back(version.page);
+  for (const SwitchedPage* page : std::views::reverse(pages))
+    add_version(child, *page, memory.read_page(page->page));
+
+  memory.track_writes(subtract_ranges(inherited, state_.copied_ranges), *this);
+  State& state = undo_log_.modify(state_);
+  state.copied_ranges = store_ranges(unite_ranges(inherited, state.copied_ranges), undo_log_);
+  state.shared_ranges =
+      store_ranges(unite_ranges(real.shared_ranges, state.shared_ranges), undo_log_);
+}
+
+void ProcessMemory::end_process(ProcessId process) {
+  processes_.end_process(process);
+  end_tracking_if_alone();
+}
+
+Inheritance ProcessMemory::find_inheritance(AddressRange range) const {
+  if (!find_overlapping_ranges(state_.shared_ranges, range).empty()) return Inheritance::kShared;
+  return find_overlapping_ranges(state_.copied_ranges, range).empty() ? Inheritance::kNone
+                                                                      : Inheritance::kCopied;
+}
+
+void ProcessMemory::note_write(uint64_t page, uint64_t lines) {
+  SwitchedPage* switched = pages_.find_value(page);
+  if (switched != nullptr && switched->period == state_.period) {
+    if ((lines & ~switched->written_lines) != 0) undo_log_.modify(switched->written_lines) |= lines;
+    return;
+  }
+  if (!contains_address(state_.copied_ranges, page * kPageSize)) return;
+  const uint8_t* bytes = machine_.get_switchable_memory().read_page(page);
+  if (bytes == nullptr) return;
+  switched = &(undo_log_.modify(pages_[page]) = {page, lines, state_.period});
+  for (ProcessId process : processes_.get_running_processes())
+    add_version(process, *switched, bytes);
+}
+
+void ProcessMemory::add_version(ProcessId process, const SwitchedPage& page, const uint8_t* bytes) {
+  auto* copy = reinterpret_cast<uint8_t*>(
+      undo_log_.allocate<std::array<uint64_t, kPageSize / sizeof(uint64_t)>>());
+  std::memcpy(copy, bytes, kPageSize);
+  versions_[process].push_front(undo_log_, {&page, copy});
+}
+
+void ProcessMemory::switch_pages(ProcessId next) {
+  using LineBytes = std::array<uint8_t, kLineSize>;
+  if (!processes_.get_running_processes().contains(next)) return;
+  SwitchableMemory& memory = machine_.get_switchable_memory();
+  const bool is_previous_running =
+      processes_.get_running_processes().contains(processes_.get_selected());
+  auto previous = versions_[processes_.get_selected()].begin();
+  for (const auto& [page, next_bytes] : versions_[next]) {
+    const uint8_t* bytes = memory.read_page(page->page);
+    uint8_t* const saved_bytes = is_previous_running ? (*previous).bytes : nullptr;
+    uint64_t different_lines = 0;
+    for_each_bit(page->written_lines, [&, next_bytes = next_bytes](uint64_t line) {
+      const uint64_t offset = line * kLineSize;
+      if (!has_equal_bytes(bytes + offset, next_bytes + offset, kAllBits))
+        different_lines |= uint64_t{1} << line;
+      if (saved_bytes == nullptr || has_equal_bytes(bytes + offset, saved_bytes + offset, kAllBits))
+        return;
+      auto& saved_line = *reinterpret_cast<LineBytes*>(saved_bytes + offset);
+      Line::load(bytes + offset)
+          .store(
+              (undo_log_.is_new_allocation(saved_bytes) ? saved_line : undo_log_.modify(saved_line))
+                  .data());
+    });
+    if (different_lines != 0) memory.write_lines(page->page, next_bytes, different_lines);
+    if (is_previous_running) ++previous;
+  }
+  processes_.set_selected(next);
+  end_tracking_if_alone();
+}
+
+// Process 0 runs until the schedule ends.
+void ProcessMemory::end_tracking_if_alone() {
+  if (processes_.is_child_selected() || processes_.get_running_processes().size() > 1) return;
+  machine_.get_switchable_memory().end_tracking();
+  undo_log_.modify(state_) = {.period = state_.period + 1};
+  undo_log_.modify(versions_[0]) = {};
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,87 @@
+// The processes of a schedule and their threads. docs/contributors/processes.md has the design.
+//
+// All processes share one address space. A child's *inherited* addresses are those at which it has
+// a copy of its parent's private memory, so they name other objects than in any other process. All
+// other addresses are shared, or are known to only one process.
+#pragma once
+
+#include "runtime/abi/request.h"
+#include "runtime/host/support/range_list.h"
+
+namespace heddle::runtime {
+
+class ProcessTable {
+ public:
+  explicit ProcessTable(UndoLog& undo_log) : undo_log_(undo_log) {
+    processes_[0].threads.insert(0);
+  }
+
+  // The process whose memory is at the guest's addresses. During a step, it is the running one.
+  ProcessId get_selected() const { return static_cast<ProcessId>(selected_); }
+  bool is_child_selected() const { return selected_ != 0; }
+  // Only for ProcessMemory.
+  void set_selected(ProcessId process) { undo_log_.modify(selected_) = process; }
+
+  ProcessId get_process(ThreadId thread) const { return threads_[thread].process; }
+  // Finished threads included.
+  const ThreadSet& get_threads(ProcessId process) const { return processes_[process].threads; }
+  const ThreadSet& get_selected_threads() const { return get_threads(get_selected()); }
+  const ThreadSet& get_running_processes() const { return running_processes_; }
+  // As get_thread_area.
+  ThreadId get_area(ThreadId thread) const { return thread - threads_[thread].area_distance; }
+  RangeSpan get_inherited_ranges(ProcessId process) const {
+    return processes_[process].inherited_ranges;
+  }
+
+  bool is_inherited(ProcessId process, uint64_t address) const {
+    return process != 0 && contains_address(get_inherited_ranges(process), address);
+  }
+  bool is_inherited(uint64_t address) const { return is_inherited(get_selected(), address); }
+
+  // Returns a number that identifies the byte at `address` among those of all processes. Adjacent
+  // bytes of a page have adjacent keys.
+  uint64_t get_key(ProcessId process, uint64_t address) const {
+    // The clocks of an annotated mutex have flags in the high bits of its address.
+    return is_inherited(process, address % (uint64_t{1} << kKeyShift))
+               ? address | uint64_t{process} << kKeyShift
+               : address;
+  }
+  uint64_t get_key(uint64_t address) const { return get_key(get_selected(), address); }
+
+  // `thread` must be new, or must have been in `process` before.
+  void add_thread(ProcessId process, ThreadId thread) {
+    undo_log_.insert_thread(processes_[process].threads, thread);
+    undo_log_.modify(threads_[thread]).process = process;
+  }
+
+  // The first thread of `process` runs in the thread area `area`.
+  void start_process(ProcessId process, ThreadId area, RangeSpan inherited_ranges) {
+    undo_log_.modify(threads_[process]).area_distance = process - area;
+    undo_log_.modify(processes_[process].inherited_ranges) =
+        store_ranges(inherited_ranges, undo_log_);
+    undo_log_.insert_thread(running_processes_, process);
+  }
+
+  void end_process(ProcessId process) { undo_log_.erase_thread(running_processes_, process); }
+
+ private:
+  static constexpr int kKeyShift = 48;
+
+  struct Process {
+    ThreadSet threads;
+    RangeSpan inherited_ranges;
+  };
+
+  struct alignas(8) Thread {
+    ProcessId process;
+    ThreadId area_distance;
+  };
+
+  UndoLog& undo_log_;
+  uint64_t selected_ = 0;
+  ThreadSet running_processes_{{1}};
+  std::array<Thread, kMaxThreadCount> threads_{};
+  std::array<Process, kMaxThreadCount> processes_{};
+};
+
+}  // namespace heddle::runtime
