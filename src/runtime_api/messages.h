@@ -86,6 +86,16 @@ struct InputTree {
   void visit_fields(auto& visit) { visit(entries, undeclared_paths); }
 };
 
+// A fork site is a hash of the call stack of a fork.
+struct DeathRules {
+  std::vector<uint64_t> expected_sites;  // A failure of their children ends only that process.
+  uint64_t hidden_site =
+      0;  // For a control schedule: its children's failures look like exit code 0.
+
+  bool operator==(const DeathRules&) const = default;
+  void visit_fields(auto& visit) { visit(expected_sites, hidden_site); }
+};
+
 struct Configuration {
   Mode mode = Mode::kReplay;
   ScheduleSettings settings;
@@ -99,10 +109,11 @@ struct Configuration {
   std::vector<CodeRanges> fault_free_code;  // What fault: rules match.
   // False if the schedules must also run in the translator, which has no AtomicBatch.
   bool may_batch_atomics = false;
+  DeathRules death_rules;
 
   void visit_fields(auto& visit) {
     visit(mode, settings, inputs, memory_budget_bytes, has_race_rules, accepted_code, is_long_test,
-          fault_free_code, may_batch_atomics);
+          fault_free_code, may_batch_atomics, death_rules);
   }
 };
 
@@ -389,6 +400,8 @@ struct ScheduleResult {
   std::vector<FaultNote> fault_notes;  // With TraceDetail::kStepsAndStacks.
   CrashState crash_state;              // If the schedule has ended with a crash or a power loss.
   std::vector<uint64_t> missing_watched_addresses;  // For Session::watched_addresses.
+  uint64_t failed_fork_site =
+      0;  // If the failure of a child has ended the schedule; see DeathRules.
   // Only the executor sets it: the ControlSchedules::Verdict on a failed check of a recovery run.
   std::optional<uint8_t> recovery_timing_verdict;
 
@@ -396,7 +409,7 @@ struct ScheduleResult {
     visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks,
           high_words, deviations, extended_step_count, restricted_loops, time_jumps,
           queried_name_mask, absent_paths, initial_state_hash, control_plan, control_fidelity,
-          fault_notes, crash_state, missing_watched_addresses);
+          fault_notes, crash_state, missing_watched_addresses, failed_fork_site);
   }
 };
 

@@ -4,7 +4,7 @@ heddle_add_component(executor
           replay_executor.cpp response_validation.cpp file_verifier.cpp binary_reader.cpp
           shared_cache_lane.cpp step_history.cpp memory_budget.cpp monitoring_executor.cpp
           schedule_shrinker.cpp shrinking_executor.cpp symbolizer.cpp test_process.cpp
-          image_cache.cpp process_pool.cpp recovery_runner.cpp
+          image_cache.cpp process_pool.cpp recovery_runner.cpp expected_deaths.cpp
   LIBRARIES heddle_commands heddle_program heddle_sandbox heddle_schedule)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 target_link_libraries(heddle_executor PRIVATE PkgConfig::xxhash)

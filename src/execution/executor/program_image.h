@@ -15,6 +15,7 @@
 #include "execution/executor/file_verifier.h"
 #include "execution/executor/process_pool.h"
 #include "execution/program/program.h"
+#include "runtime_api/messages.h"
 
 namespace heddle {
 
@@ -78,6 +79,12 @@ class ProgramImage {
   Length get_length() const { return *length_; }
   void set_length(Length length) const { *length_ = length; }
 
+  // Null until a child has failed in some schedule. TestProcess then determines them.
+  std::shared_ptr<const runtime_api::DeathRules> get_death_rules() const { return *death_rules_; }
+  void set_death_rules(runtime_api::DeathRules rules) const {
+    *death_rules_ = std::make_shared<const runtime_api::DeathRules>(std::move(rules));
+  }
+
  private:
   Manifest manifest_;
   std::shared_ptr<ImageDirectory> code_;
@@ -85,6 +92,8 @@ class ProgramImage {
   std::vector<std::filesystem::path> readable_paths_;
   std::unique_ptr<std::atomic<Length>> length_ = std::make_unique<std::atomic<Length>>();
   std::unique_ptr<CommandCache> command_cache_ = std::make_unique<CommandCache>();
+  using SharedDeathRules = std::atomic<std::shared_ptr<const runtime_api::DeathRules>>;
+  std::unique_ptr<SharedDeathRules> death_rules_ = std::make_unique<SharedDeathRules>();
 };
 
 }  // namespace heddle

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/text.h"
+#include "execution/executor/expected_deaths.h"
 #include "execution/executor/memory_budget.h"
 #include "execution/executor/recovery_runner.h"
 #include "execution/executor/response_validation.h"
@@ -221,8 +222,10 @@ std::string TestProcess::make_start_key() const {
   Manifest manifest = image_.get_manifest();
   manifest.arguments = std::move(options.command);
   manifest.root_fingerprint = 0;
-  return fmt::format("{} {} {} {} {}", image_.get_directory().string(), static_cast<int>(mode_),
-                     is_long_test_, options.working_directory.string(), encode_manifest(manifest));
+  return fmt::format("{} {} {} {} {} {} {}", image_.get_directory().string(),
+                     static_cast<int>(mode_), is_long_test_,
+                     fmt::join(death_rules_.expected_sites, ","), death_rules_.hidden_site,
+                     options.working_directory.string(), encode_manifest(manifest));
 }
 
 bool TestProcess::send_configuration() const {
@@ -237,7 +240,8 @@ bool TestProcess::send_configuration() const {
       manifest.accepted_code,
       is_long_test_,
       manifest.fault_free_code,
-      manifest.monitored_code.empty()};
+      manifest.monitored_code.empty(),
+      death_rules_};
   if (!runtime_api::send_message(socket_.get(), configuration)) return false;
   if (!runtime_api::is_monitor_mode(mode_)) return true;
   std::vector<runtime_api::MonitoredModule> modules;
@@ -250,6 +254,8 @@ bool TestProcess::send_configuration() const {
 
 bool TestProcess::begin_session() {
   is_long_test_ = image_.get_length() >= ProgramImage::Length::kLong;
+  if (const auto rules = image_.get_death_rules(); rules && !has_own_death_rules_)
+    death_rules_ = *rules;
   if (!process_) {
     if (std::optional<IdleProcess> idle =
             ProcessPool::get_instance().take_process(make_start_key())) {
@@ -332,6 +338,12 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_starts(
     return {{{.status = runtime_api::ScheduleStatus::kNeedsReplay}, runtime_api::kLongTestCause}};
   }
   std::vector<runtime_api::ScheduleResult> results = run_on_fitting_snapshot(request);
+  if (mode_ != runtime_api::Mode::kDebug &&
+      std::ranges::any_of(results, &runtime_api::ScheduleResult::failed_fork_site) &&
+      update_death_rules()) {
+    stop_process();
+    results = run_on_fitting_snapshot(request);
+  }
   if (request.prefixes.front().empty() && results.front().detail == runtime_api::kLongTestCause &&
       request.sample.depth == 0 && request.trace_detail == runtime_api::TraceDetail::kNone) {
     image_.set_length(ProgramImage::Length::kTooLongToMemoize);
@@ -346,15 +358,33 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_starts(
   return run_on_fitting_snapshot(request);
 }
 
-void TestProcess::measure_root_length() {
+runtime_api::ScheduleResult TestProcess::run_separate_root(
+    const runtime_api::DeathRules& death_rules) {
   TestProcess process(image_, runtime_api::Mode::kReplay);
-  const runtime_api::ScheduleResult root =
+  process.death_rules_ = death_rules;
+  process.has_own_death_rules_ = true;
+  runtime_api::ScheduleResult root =
       std::move(process.exchange_batch({.prefixes = {Prefix{}}}).front());
   previous_cpu_seconds_ += process.get_cpu_seconds();
   if (root.summary.status == runtime_api::ScheduleStatus::kFailed) {
     throw Error(ErrorCode::kUnavailable,
                 "the root schedule could not run: " + escape_terminal_text(root.detail));
   }
+  return root;
+}
+
+bool TestProcess::update_death_rules() {
+  if (!image_.get_death_rules())
+    image_.set_death_rules(
+        find_expected_deaths(std::bind_front(&TestProcess::run_separate_root, this)));
+  return *image_.get_death_rules() != death_rules_;
+}
+
+void TestProcess::measure_root_length() {
+  runtime_api::ScheduleResult root = run_separate_root(death_rules_);
+  // The length is that of the root under the final rules, whichever schedule has run first.
+  if (root.failed_fork_site != 0 && update_death_rules())
+    root = run_separate_root(*image_.get_death_rules());
   using enum ProgramImage::Length;
   image_.set_length((root.summary.approached_limits & kStepLimits) != 0 ? kLong : kShort);
 }

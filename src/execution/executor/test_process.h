@@ -45,7 +45,7 @@ class TestProcess {
 
   // Returns validated results for a leading part of `request.prefixes`; never empty. Restarts a
   // memoizing process whose snapshot does not fit the first prefix, and any process once the test
-  // proves to be long.
+  // proves to be long, or to expect the death of a child.
   std::vector<runtime_api::ScheduleResult> run_batch(const runtime_api::BatchRequest& request);
   runtime_api::ScheduleResult run_schedule(const Prefix& prefix,
                                            runtime_api::TraceDetail trace_detail);
@@ -68,6 +68,10 @@ class TestProcess {
       const runtime_api::BatchRequest& request);
   bool add_watched_addresses(const runtime_api::ScheduleResult& result);
   void measure_root_length();
+  // Runs the root in another process, with `death_rules`.
+  runtime_api::ScheduleResult run_separate_root(const runtime_api::DeathRules& death_rules);
+  // Returns whether the rules differ from those of the session.
+  bool update_death_rules();
   std::string make_start_key() const;
   bool send_configuration() const;
   bool begin_session();
@@ -96,7 +100,9 @@ class TestProcess {
   FileDescriptor socket_;
   FileDescriptor command_socket_;  // If the program has commands.
   bool is_configured_ = false;
-  bool is_long_test_ = false;  // In the last Configuration.
+  bool is_long_test_ = false;            // In the last Configuration.
+  runtime_api::DeathRules death_rules_;  // The same.
+  bool has_own_death_rules_ = false;     // They are not those of the image.
   bool has_session_ = false;
   std::vector<uint64_t> watched_addresses_;  // As in Session.
   int watch_restart_count_ = 0;

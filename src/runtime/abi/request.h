@@ -78,20 +78,27 @@ enum class Service : uint8_t {
   // Gives the new process `value` a copy of the private memory. Its thread starts by returning
   // `value` from this request, which returns 0 to the parent.
   kCopyProcess,
-  // Returns whether the test expects the death of a child that this call stack forks.
-  kIsDeathExpected,
+  kClassifyChild,    // Returns the ChildFailure of the process `value`, which this call forks.
   kFindInheritance,  // Returns the Inheritance of the `value` bytes at `object`.
   // Ends the threads of the process `value`, apart from the caller, which acquires their clocks.
   kEndProcess,
   kLeaveProcess,  // Ends the caller, whose process has ended.
 
   // These end the schedule.
-  kAssertion,    // `object` is the expression, `value` the file and `operand` the line.
-  kCrash,        // `object` is the message or null, `value` the signal and `operand` the address.
-  kHang,         // `object` is the message, `value` an instruction address and `operand` a Limit.
-  kRefuse,       // `object` names what is not modelled. `value` is 0 or kMemoryLimit.
+  kAssertion,  // `object` is the expression, `value` the file and `operand` the line.
+  kCrash,   // `object` is the message or null, `value` the signal and `operand` the address, or the
+            // process for SIGALRM.
+  kHang,    // `object` is the message, `value` an instruction address and `operand` a Limit.
+  kRefuse,  // `object` names what is not modelled. `value` is 0 or kMemoryLimit.
   kNeedsReplay,  // `object` names what the memoizing executor cannot do.
   kEndByFault,   // The `value` bytes at `object` are a CrashState::image, and `operand` its count.
+};
+
+// What an assertion, an abort or a fault does in a process.
+enum class ChildFailure : uint8_t {
+  kBug,       // It ends the schedule.
+  kExpected,  // It ends the process with its signal.
+  kHidden,    // It ends the process with exit code 0; see runtime_api::DeathRules.
 };
 
 // How some memory is used by several running processes.

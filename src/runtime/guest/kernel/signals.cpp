@@ -64,13 +64,11 @@ void apply_default_action(int signal, ProcessId process, bool is_from_other_proc
   if ((to_mask(signal) & kStopSignals) != 0) refuse_feature("a signal that stops the process");
   const bool is_failure = (to_mask(signal) & kFailureSignals) != 0 || signal == SIGALRM;
   // The death of a child is no bug if the test has asked for it.
-  if (process != 0 && (is_from_other_process || !(is_failure || signal == SIGPIPE) ||
-                       get_kernel_process(process).is_death_expected)) {
-    return end_process(process, signal);
-  }
-  if (is_failure) {
-    end_schedule(Service::kCrash, nullptr, signal);
-  }
+  if (process != 0 && (is_from_other_process || !(is_failure || signal == SIGPIPE)))
+    return terminate_process(process, signal);
+  if (get_kernel_process(process).failure != ChildFailure::kBug)
+    return end_failed_process(process, signal);
+  if (is_failure) end_schedule(Service::kCrash, nullptr, signal, signal == SIGALRM ? process : 0);
   // The host needs the number, because this signal stands for a failed check of a write.
   if (signal == SIGPIPE) end_schedule(Service::kCrash, "terminated by signal 13 (SIGPIPE)", signal);
   Message& message = begin_message("terminated by signal ").append_number(signal);
@@ -363,7 +361,7 @@ constexpr ModelledCall kCalls[] = {
 constinit const CallList kSignalCalls = kCalls;
 
 void raise_signal(int signal) {
-if (get_kernel_thread().command_files != nullptr) return;
+  if (get_kernel_thread().command_files != nullptr) return;
   post_signal(current_thread_id, signal);
   leave_ended_process();
 }

@@ -107,7 +107,7 @@ HEDDLE_EXPORT void __tsan_vptr_update(void** table_pointer, void* new_table) {
 HEDDLE_WRAPPER(void, __assert_fail, const char* expression, const char* file, unsigned line,
                const char* function) {
   // A death test may match the message.
-  if (get_kernel_process().is_death_expected)
+  if (get_kernel_process().failure != ChildFailure::kBug)
     HEDDLE_LIBC(__assert_fail)(expression, file, line, function);
   end_schedule(Service::kAssertion, expression, to_address(file), line);
 }

@@ -142,7 +142,8 @@ void Detector::report_access(const Accessor& accessor, const WatchedAccess& watc
 void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, AddressRange range,
                                  const Context& context) {
   const ThreadId thread = accessor.thread;
-  if (WordAccess::can_represent(range) && monitor_ == nullptr && !processes_.is_child_selected()) [[likely]] {
+  if (WordAccess::can_represent(range) && monitor_ == nullptr && !processes_.is_child_selected())
+      [[likely]] {
     const WordAccess word_access(kind, range);
     const PageAccess access = word_access.to_page_access();
     memory_.note_checked_access(access);
@@ -154,7 +155,8 @@ void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, Addr
     filter_lines(accessor, kind, range);
   }
   if (!watched_.empty()) add_watched_access(accessor, kind, range, context);
-  if (get_dead_range(get_thread_area(thread, context), &context).contains(range.begin)) [[unlikely]] {
+  if (get_dead_range(get_thread_area(thread, context), &context).contains(range.begin))
+      [[unlikely]] {
     check_access_below_stack_pointer(thread, kind, range, context);
   }
 }

@@ -39,7 +39,7 @@ struct SegmentResult {
   // Functions of `context` and `request`, which the scheduler computes at the first use of a result
   // that ends at an operation. They are valid only in this process.
   struct Arrival {
-    SyncObject* object;  // Null until then.
+    SyncObject* object;  // Null until then. It is the one of process 0.
     uint64_t hash;       // As hash_arrival.
   };
   mutable Arrival arrival{};

@@ -1,5 +1,5 @@
 #include "runtime/host/model/process_memory.h"
-#include <ranges>
+
 #include "runtime/host/model/machine.h"
 #include "runtime/host/support/line.h"
 
@@ -30,8 +30,8 @@ void ProcessMemory::copy_process(ProcessId child, ThreadId area) {
 
   std::vector<const SwitchedPage*> pages;
   for (const Version& version : versions_[processes_.get_selected()]) pages.push_back(version.page);
-  for (const SwitchedPage* page : std::views::reverse(pages))
-    add_version(child, *page, memory.read_page(page->page));
+  std::ranges::reverse(pages);
+  for (const SwitchedPage* page : pages) add_version(child, *page, memory.read_page(page->page));
 
   memory.track_writes(subtract_ranges(inherited, state_.copied_ranges), *this);
   State& state = undo_log_.modify(state_);

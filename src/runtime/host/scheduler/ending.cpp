@@ -338,6 +338,7 @@ void describe_ending(Scheduler& scheduler, runtime_api::ScheduleResult& result) 
   };
   if (scheduler.get_ending() == Ending::kRequest) {
     describe_final_request(scheduler, result);
+    result.failed_fork_site = scheduler.find_failed_fork_site();
     // A watchdog's signal is located where the program waits.
     const SyncState& sync = scheduler.get_sync_state();
     if (scheduler.get_progress().previous_thread == sync.timer_thread && !result.findings.empty() &&

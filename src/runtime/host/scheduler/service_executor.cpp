@@ -37,7 +37,7 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
       return std::nullopt;
     case Service::kInheritPages:
     case Service::kCopyProcess:
-    case Service::kIsDeathExpected:
+    case Service::kClassifyChild:
     case Service::kFindInheritance:
     case Service::kEndProcess:
       return execute_process_service(thread);

@@ -8,6 +8,9 @@
 
 namespace heddle::runtime {
 
+// Call it once, before the program runs.
+void set_death_rules(const runtime_api::DeathRules& rules);
+
 class ServiceExecutor {
  public:
   ServiceExecutor(ScheduleState& state, LoopPolicy& loops, TimePolicy& time)
@@ -19,6 +22,8 @@ class ServiceExecutor {
   const ThrowSites& get_throw_sites() const { return throw_sites_; }
   const AbsentPaths& get_absent_paths() const { return absent_paths_; }
   const FaultOffers& get_faults() const { return faults_; }
+  // Returns ScheduleResult::failed_fork_site, if a request has ended the schedule.
+  uint64_t find_failed_fork_site() const;
 
  private:
   // In service_executor_signals.cpp.
@@ -32,7 +37,7 @@ class ServiceExecutor {
   // In service_executor_processes.cpp.
   Word execute_process_service(ThreadId thread);
   void copy_process(ThreadId parent, ProcessId child);
-  bool check_expected_death(ThreadId parent, ProcessId child);
+  ChildFailure classify_child(ThreadId parent, ProcessId child);
   void end_process(ThreadId thread, ProcessId process);
   void cancel_request(ThreadId thread);
   void end_thread(ThreadId thread);
@@ -45,7 +50,8 @@ class ServiceExecutor {
   ThrowSites throw_sites_{state_.undo_log};
   AbsentPaths absent_paths_{state_.undo_log};
   FaultOffers faults_{state_};
-  ThreadSet expected_deaths_;  // A set of processes.
+  std::array<uint64_t, kMaxThreadCount> fork_sites_{};  // By process.
+  ThreadSet expected_deaths_;                           // A set of processes.
 };
 
 }  // namespace heddle::runtime

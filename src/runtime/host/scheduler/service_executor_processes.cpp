@@ -6,6 +6,16 @@
 
 namespace heddle::runtime {
 
+namespace {
+
+const runtime_api::DeathRules* death_rules = nullptr;
+
+}  // namespace
+
+void set_death_rules(const runtime_api::DeathRules& rules) {
+  death_rules = new runtime_api::DeathRules(rules);
+}
+
 Word ServiceExecutor::execute_process_service(ThreadId thread) {
   const Request& request = state_.threads[thread].request;
   const AddressRange range{request.object, request.object + static_cast<uint64_t>(request.value)};
@@ -17,8 +27,8 @@ Word ServiceExecutor::execute_process_service(ThreadId thread) {
     case Service::kCopyProcess:
       copy_process(thread, process);
       return 0;
-    case Service::kIsDeathExpected:
-      return check_expected_death(thread, process) ? 1 : 0;
+    case Service::kClassifyChild:
+      return static_cast<Word>(classify_child(thread, process));
     case Service::kFindInheritance:
       return static_cast<Word>(state_.process_memory.find_inheritance(range));
     default:
@@ -36,11 +46,27 @@ void ServiceExecutor::copy_process(ThreadId parent, ProcessId child) {
   if (state_.is_detecting) state_.detector.copy_process(child);
 }
 
-bool ServiceExecutor::check_expected_death(ThreadId parent, ProcessId child) {
-  const bool is_expected = is_called_by_framework(
-      state_.call_stacks.get_stack(state_.intern_call_stack(state_.threads[parent].context)));
-  state_.undo_log.set_membership(expected_deaths_, child, is_expected);
-  return is_expected;
+ChildFailure ServiceExecutor::classify_child(ThreadId parent, ProcessId child) {
+  const runtime_api::Stack& stack =
+      state_.call_stacks.get_stack(state_.intern_call_stack(state_.threads[parent].context));
+  const uint64_t site = state_.undo_log.modify(fork_sites_[child]) =
+      hash_bytes(stack.data(), std::span(stack).size_bytes()) | 1;
+  const bool is_expected =
+      is_called_by_framework(stack) || std::ranges::count(death_rules->expected_sites, site) != 0;
+  if (!is_expected) return ChildFailure::kBug;
+  state_.undo_log.insert_thread(expected_deaths_, child);
+  return site == death_rules->hidden_site ? ChildFailure::kHidden : ChildFailure::kExpected;
+}
+
+uint64_t ServiceExecutor::find_failed_fork_site() const {
+  const ThreadId thread = state_.get_running_thread();
+  const Request& request = state_.threads[thread].request;
+  const Service service = request.header.service;
+  if (service != Service::kAssertion && service != Service::kCrash) return 0;
+  const bool is_alarm = service == Service::kCrash && request.value == SIGALRM;
+  const ProcessId process =
+      is_alarm ? static_cast<ProcessId>(request.operand) : state_.processes.get_process(thread);
+  return expected_deaths_.contains(process) ? 0 : fork_sites_[process];
 }
 
 void ServiceExecutor::end_process(ThreadId thread, ProcessId process) {

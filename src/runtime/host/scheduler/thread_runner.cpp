@@ -39,8 +39,8 @@ bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
         first_part.is_divisible ? join_parts(thread, first_part) : first_part;
     suspended.context = segment.context;
     suspended.request = segment.request;
-if (!state_.processes.is_child_selected())
-    state_.progress.live_block_count += segment.heap_activity.live_block_change;
+    if (!state_.processes.is_child_selected())
+      state_.progress.live_block_count += segment.heap_activity.live_block_change;
     if (FrameworkPhases::is_active()) {
       state_.heap_reuse.add_segment(thread,
                                     state_.framework_phases.filter_heap_activity(thread, segment));
@@ -74,7 +74,9 @@ if (!state_.processes.is_child_selected())
                          hash_arrival(segment.context, segment.request)};
     }
     // In another schedule, the same segment may be one of another process.
-suspended.object = state_.processes.is_child_selected() ? &state_.sync.get_object(segment.request.object) : segment.arrival.object;
+    suspended.object = state_.processes.is_child_selected()
+                           ? &state_.sync.get_object(segment.request.object)
+                           : segment.arrival.object;
     arrival_hash_ = segment.arrival.hash;
     if (!header.is_silent || !state_.blocked.is_ready(thread)) {
       if (index == 0) only_segment_ = &segment;

@@ -14,6 +14,7 @@
 #include "runtime/host/machine/native/virtual_cpu.h"
 #include "runtime/host/machine/native/watched_accesses.h"
 #include "runtime/host/scheduler/fault_offers.h"
+#include "runtime/host/scheduler/service_executor.h"
 #include "runtime/host/server/guest_state.h"
 #include "runtime/host/server/schedule_runner.h"
 #include "runtime/host/server/sessions.h"
@@ -89,6 +90,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
   initialize_kernel_model(configuration.inputs);
   remove_process_randomness();
   RealMappings::find_loaded_objects();
+  set_death_rules(configuration.death_rules);
   replace_machine_dependent_instructions();
   redirect_libc_imports();
   redirect_accepted_code(configuration.accepted_code);

@@ -109,6 +109,8 @@ void add_memory_operand(const DecodedInstruction& decoded, const ZydisDecodedOpe
     instruction.relative_address = instruction.next + operand.mem.disp.value;
     instruction.modrm_offset = decoded.raw.modrm.offset;
     result.absolute_address = instruction.relative_address;
+  } else if (operand.mem.disp.value != result.memory.displacement) {
+    result.absolute_address = operand.mem.disp.value;  // movabs has an address of 64 bits.
   }
   const ZydisInstructionCategory category = decoded.meta.category;
   if (operand.mem.type == ZYDIS_MEMOP_TYPE_AGEN || category == ZYDIS_CATEGORY_PREFETCH) return;

@@ -67,7 +67,7 @@ enum class Flow : uint8_t {
 
 struct MemoryOperand {
   Memory memory;
-  uint64_t absolute_address = 0;  // If the operand is relative to rip.
+  uint64_t absolute_address = 0;  // If the operand is relative to rip, or is that of movabs.
   bool is_thread_local = false;   // Relative to %fs.
   bool is_read = false;
   bool is_written = false;

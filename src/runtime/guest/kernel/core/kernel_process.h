@@ -26,8 +26,8 @@ struct alignas(kPageSize) KernelProcess {
   enum class State : uint8_t { kRunning, kZombie, kReaped };
 
   State state;
-  bool is_orphan;          // Its parent has ended.
-  bool is_death_expected;  // A failure ends only this process, and not the schedule.
+  bool is_orphan;  // Its parent has ended.
+  ChildFailure failure;
   uint8_t parent_death_signal;
   int wait_status;  // Once it has ended.
   ProcessId parent;

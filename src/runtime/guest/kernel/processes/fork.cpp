@@ -45,7 +45,8 @@ void create_kernel_state(ProcessId child) {
   process.membarrier_commands = parent.membarrier_commands;
   process.descriptors = copy_descriptors();
   copy_bytes(&process.signal_actions, &parent.signal_actions, sizeof process.signal_actions);
-  process.is_death_expected = call_service(Service::kIsDeathExpected, nullptr, child) != 0;
+  process.failure =
+      static_cast<ChildFailure>(call_service(Service::kClassifyChild, nullptr, child));
   parent.children.insert(child);
 
   KernelThread& thread = get_kernel_thread(child);

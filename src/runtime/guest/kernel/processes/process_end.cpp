@@ -50,7 +50,7 @@ void notify_parent(ProcessId child) {
 
 }  // namespace
 
-void end_process(ProcessId process, int wait_status) {
+void terminate_process(ProcessId process, int wait_status) {
   KernelProcess& state = get_kernel_process(process);
   state.state = KernelProcess::State::kZombie;
   state.wait_status = wait_status;
@@ -67,6 +67,11 @@ void end_process(ProcessId process, int wait_status) {
   notify_parent(process);
 }
 
+void end_failed_process(ProcessId process, int signal) {
+  terminate_process(process,
+                    get_kernel_process(process).failure == ChildFailure::kHidden ? 0 : signal);
+}
+
 void leave_ended_process() {
   if (get_kernel_process().state != KernelProcess::State::kRunning)
     call_service(Service::kLeaveProcess);
@@ -74,7 +79,7 @@ void leave_ended_process() {
 
 void exit_child(int exit_code) {
   heddle_call_host({.operation = OperationKind::kProcessExit}, 0, exit_code, kDeferredExit);
-  end_process(get_current_process(), W_EXITCODE(exit_code, 0));
+  terminate_process(get_current_process(), W_EXITCODE(exit_code, 0));
   end_schedule(Service::kLeaveProcess, nullptr);
 }
 
@@ -83,7 +88,7 @@ extern "C" [[noreturn]] void heddle_end_failed_process(int signal) {
   if (get_kernel_process().signal_actions[signal][0] > to_address(SIG_IGN) && signal != SIGABRT) {
     refuse_feature("a signal handler (sigaction) for a fault in a child");
   }
-  end_process(get_current_process(), signal);
+  end_failed_process(get_current_process(), signal);
   end_schedule(Service::kLeaveProcess, nullptr);
 }
 

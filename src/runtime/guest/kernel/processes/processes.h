@@ -18,7 +18,10 @@ void forbid_fork(const char* refusal);
 
 // Ends the child `process` at once with `wait_status`. That may end the caller's process too, so
 // leave_ended_process must follow.
-void end_process(ProcessId process, int wait_status);
+void terminate_process(ProcessId process, int wait_status);
+
+// As above, for a child whose ChildFailure is not kBug.
+void end_failed_process(ProcessId process, int signal);
 
 // Returns only if the current process has not ended.
 void leave_ended_process();

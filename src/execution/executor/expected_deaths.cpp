@@ -1,0 +1,41 @@
+#include "execution/executor/expected_deaths.h"
+
+#include <algorithm>
+
+namespace heddle {
+namespace {
+
+// A schedule has fewer children than this.
+constexpr size_t kMaxSiteCount = kMaxThreadCount;
+
+// A race or a memory error is a bug by itself, and says nothing about the parent's checks.
+bool has_failed(const runtime_api::ScheduleResult& result) {
+  return result.summary.has_failed_check ||
+         std::ranges::any_of(result.findings, [](const runtime_api::RawFinding& finding) {
+           return finding.kind == Outcome::kCrash || finding.kind == Outcome::kDeadlock ||
+                  finding.kind == Outcome::kHang;
+         });
+}
+
+}  // namespace
+
+runtime_api::DeathRules find_expected_deaths(const RootRunner& run_root) {
+  runtime_api::DeathRules candidates;
+  runtime_api::ScheduleResult root = run_root(candidates);
+  while (root.failed_fork_site != 0 && candidates.expected_sites.size() < kMaxSiteCount) {
+    candidates.expected_sites.push_back(root.failed_fork_site);
+    root = run_root(candidates);
+  }
+  // The root cannot be judged, so its refusal is the verdict.
+  if (root.summary.status == runtime_api::ScheduleStatus::kRefused) return candidates;
+  runtime_api::DeathRules rules;
+  if (has_failed(root)) return rules;
+  for (const uint64_t site : candidates.expected_sites) {
+    const runtime_api::ScheduleResult control = run_root({candidates.expected_sites, site});
+    if (control.summary.status == runtime_api::ScheduleStatus::kExecuted && has_failed(control))
+      rules.expected_sites.push_back(site);
+  }
+  return rules;
+}
+
+}  // namespace heddle

@@ -1,0 +1,102 @@
+"""Programs that fork: their agreement with the real kernel, and which failures are bugs."""
+
+import subprocess
+
+import pytest
+
+from support.compiler import compile_program, compile_text
+from support.executors import explore_with_both_executors
+from support.paths import PROGRAMS_DIRECTORY
+
+DEATH_TEST_SOURCE = """
+#include <gtest/gtest.h>
+#include <atomic>
+#include <cassert>
+#include <thread>
+
+static int recurse(volatile int depth) { return depth < 0 ? 0 : recurse(depth + 1) + depth; }
+
+static void abort_if_thread_is_late() {
+  std::atomic<bool> has_run{false};
+  std::thread thread([&] { has_run = true; });
+  if (!has_run) abort();
+  thread.join();
+}
+
+TEST(DeathTest, Passing) {
+  int value = 1;
+  EXPECT_DEATH({ value = 2; assert(value == 1); }, "value == 1");
+  EXPECT_EXIT(*static_cast<volatile int*>(nullptr) = 0, testing::KilledBySignal(SIGSEGV), "");
+  EXPECT_EXIT(exit(3), testing::ExitedWithCode(3), "");
+  EXPECT_DEATH(std::thread([] { throw std::runtime_error("text"); }).join(), "text");
+  EXPECT_EQ(value, 1);
+}
+TEST(DeathTest, Overflow) { EXPECT_DEATH(recurse(0), ""); }
+TEST(DeathTest, Racy) { EXPECT_DEATH(abort_if_thread_is_late(), ""); }
+"""
+
+CHILD_SOURCE = """#include "test_processes.h"
+static atomic_int* flag;
+static void fail_assertion(void) { assert(flag == NULL); }
+static void fail_if_early(void) { assert(*flag); }
+static void await_alarm(void) { alarm(1); pause(); }
+static void fault(void) { *(volatile int*)8 = 0; }
+int main(void) { flag = map_shared_memory(sizeof *flag); BODY }
+"""
+
+
+def list_bug_kinds(run):
+    assert run.get_program()["status"] == "complete"
+    return [bug["kind"] for bug in run.get_program()["bugs"]]
+
+
+@pytest.mark.parametrize(
+    "source",
+    sorted((PROGRAMS_DIRECTORY / "correct/processes").iterdir()),
+    ids=lambda source: source.stem,
+)
+def test_correct_program_passes_on_the_real_kernel(source):
+    subprocess.run([compile_program(source, instrument=False)], check=True)
+
+
+@pytest.mark.parametrize(
+    "case, expected_kinds", [("Passing", []), ("Overflow", []), ("Racy", ["exit_code"])]
+)
+def test_death_test_is_judged_by_its_parent(client, tmp_path, case, expected_kinds):
+    flags = ["-O1", "-lgtest", "-lgtest_main"]
+    binary = compile_text(DEATH_TEST_SOURCE, "program.cpp", flags=flags)
+    entry = {"command": [binary, f"--gtest_filter=*.{case}"], "bound": 1}
+    assert list_bug_kinds(explore_with_both_executors(client, tmp_path, entry)) == expected_kinds
+
+
+@pytest.mark.parametrize(
+    "body, expected_lines",
+    [
+        pytest.param(
+            """assert(WTERMSIG(wait_for_status(start_child(fail_assertion))) == SIGABRT);
+               assert(WTERMSIG(wait_for_status(start_child(fault))) == SIGSEGV);
+               assert(WTERMSIG(wait_for_status(start_child(await_alarm))) == SIGALRM);""",
+            [],
+            id="required",
+        ),
+        pytest.param("wait_for_status(start_child(fail_assertion));", [3], id="ignored"),
+        pytest.param("join_child(start_child(fail_assertion));", [3], id="rejected"),
+        pytest.param(
+            "if (WIFSIGNALED(wait_for_status(start_child(fault)))) *flag = 1;", [6], id="tolerated"
+        ),
+        pytest.param(
+            """assert(wait_for_status(start_child(fail_assertion)) != 0);
+               const pid_t child = start_child(fail_if_early);
+               *flag = 1;
+               wait_for_status(child);""",
+            [4],
+            id="other_fork_site",
+        ),
+    ],
+)
+def test_death_is_expected_only_if_the_root_requires_it(client, tmp_path, body, expected_lines):
+    binary = compile_text(CHILD_SOURCE.replace("BODY", body))
+    program = explore_with_both_executors(client, tmp_path, {"command": [binary]}).get_program()
+    assert program["status"] == "complete"
+    locations = [bug["location"].split()[0] for bug in program["bugs"]]
+    assert locations == [f"program.c:{line}" for line in expected_lines]
