@@ -33,7 +33,7 @@ void request_prediction(const ProgramSurvey& survey, const RoundContext& context
 
 void request_probes(const ActiveRun& run, const ProgramSurvey& survey, int64_t now_ms) {
   ProgramState& program = *survey.program;
-  const int64_t first_delay_ms = program.get_plan().is_borderline
+  const int64_t first_delay_ms = program.get_plan().needs_probes
                                      ? kTuning.rounds.period_ms
                                      : kTuning.estimates.first_probe_delay_ms;
   const int64_t next_time_ms = program.last_estimate_active_time_ms == 0
@@ -44,7 +44,11 @@ void request_probes(const ActiveRun& run, const ProgramSurvey& survey, int64_t n
   const auto horizon_ms = static_cast<double>(std::min(
       kTuning.estimates.min_probed_duration_ms, run.get_time_left_ms().value_or(INT64_MAX) / 4));
   const std::optional<WorkEstimate> work = program.estimate_remaining_work();
-  if (work && survey.is_last_pass_open() && work->core_ms < horizon_ms * program.busy_slot_count) {
+  const bool is_plan_uncertain =
+      program.get_plan().needs_probes && program.last_estimate_active_time_ms == 0;
+  const double min_probed_core_ms = is_plan_uncertain ? kTuning.estimates.min_planned_core_ms
+                                                      : horizon_ms * program.busy_slot_count;
+  if (work && survey.is_last_pass_open() && work->core_ms < min_probed_core_ms) {
     return;
   }
   const int64_t time_budget_ms = std::clamp(

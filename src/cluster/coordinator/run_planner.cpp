@@ -23,7 +23,10 @@ constexpr Threshold kFeasibleThreshold{1.25, 2};
 constexpr Threshold kAllowanceThreshold{1, 2};
 constexpr double kMaxPredictionError = 20;
 // The allowance of all oversized programs together, as a share of the other programs' work.
-constexpr double kAllowanceShare = 0.1;
+// Between these limits it follows the time that those leave, so that it displaces no tree.
+constexpr double kMinAllowanceShare = 0.02;
+constexpr double kMaxAllowanceShare = 0.1;
+constexpr double kAllowanceSpareShare = 0.25;
 constexpr double kMaxFirstLengthsShare = 0.5;
 // A length that is a larger part of the tree than this is no unit of its own.
 constexpr double kMaxLengthShare = 0.5;
@@ -118,8 +121,11 @@ class RunPlanner {
   void plan_lengths(ProgramList oversized) {
     double oversized_ms = 0;
     for (const PlannedProgram* program : oversized) oversized_ms += program->service_core_ms;
+    const double tree_work_ms = capacity_.used_core_ms - oversized_ms + planned_ms_;
+    const double spare_ms = capacity_.available_core_ms - planned_ms_;
     const double allowance_ms =
-        kAllowanceShare * (capacity_.used_core_ms - oversized_ms + planned_ms_);
+        std::clamp(oversized_ms + kAllowanceSpareShare * spare_ms,
+                   kMinAllowanceShare * tree_work_ms, kMaxAllowanceShare * tree_work_ms);
     sort_by_unit(oversized, /*prefers_length=*/true);
     for (PlannedProgram* program : oversized) {
       ProgramPlan& plan = program->plan;
@@ -154,13 +160,19 @@ void plan_programs(std::span<PlannedProgram> programs, const RunCapacity& capaci
     total_ms += get_tree_ms(list.emplace_back(&program));
     was_all_concurrent &= program.plan.is_concurrent && !program.plan.is_oversized;
   }
-  if (!kConcurrentThreshold.accepts_value(total_ms, capacity.available_core_ms,
-                                          was_all_concurrent)) {
-    return RunPlanner(capacity).plan_phases(std::move(list));
+  if (kConcurrentThreshold.accepts_value(total_ms, capacity.available_core_ms,
+                                         was_all_concurrent)) {
+    for (PlannedProgram* program : list) {
+      program->plan = {};
+      set_unit(program, /*prefers_length=*/false);
+    }
+  } else {
+    RunPlanner(capacity).plan_phases(list);
   }
+  const bool may_lack_time = kMaxPredictionError * total_ms > capacity.available_core_ms;
   for (PlannedProgram* program : list) {
-    program->plan = {};
-    set_unit(program, /*prefers_length=*/false);
+    ProgramPlan& plan = program->plan;
+    plan.needs_probes = plan.is_oversized ? plan.is_borderline : may_lack_time;
   }
 }
 

@@ -88,6 +88,8 @@ struct SchedulingTuning {
     int64_t prediction_retry_delay_ms = 1'000;
     int64_t first_probe_delay_ms = 3'000;
     int64_t min_probed_duration_ms = 30'000;
+    // A smaller program is not worth the probes that would only correct its rank.
+    double min_planned_core_ms = 3'000;
     // Fewer probes often miss the size by a factor of two, so up to 3% of the time goes to reach
     // this.
     double sufficient_probe_count = 120;

@@ -195,8 +195,7 @@ TEST_P(MixedSuiteTest, FeasibleProgramsCompleteBesideOversizedOnes) {
   }
 }
 
-// The planner does not reach this optimum yet: it completes 2 programs where 3 fit.
-TEST(DeepeningTest, DISABLED_AShortDeadlineCompletesAsManyProgramsAsFit) {
+TEST(DeepeningTest, AShortDeadlineCompletesAsManyProgramsAsFit) {
   // Each program takes 25 core-seconds, so 3 of the 6 fit.
   SimulatedCluster cluster({.worker_count = 6});
   const RunReport report = cluster.wait_for_run(
@@ -214,8 +213,9 @@ std::vector<uint32_t> plan_ranks(std::vector<PlannedProgram>& programs, double a
 TEST(RunPlannerTest, AdmitsTheShortestProgramsAndThenTheCheapestLengths) {
   std::vector<PlannedProgram> programs = {{1e9, 5'000}, {600, 600},  {300, 300},
                                           {1e12, 50},   {1e12, 200}, {1e15, 1e6}};
+  // The cheapest length would displace a tree.
   EXPECT_EQ(plan_ranks(programs, 920),
-            (std::vector<uint32_t>{kLastRank, 1, 0, 0, kLastRank, kLastRank}));
+            (std::vector<uint32_t>{kLastRank, 1, 0, kLastRank, kLastRank, kLastRank}));
   for (const PlannedProgram& program : programs) {
     EXPECT_EQ(program.plan.is_oversized, program.remaining_core_ms > 1e6);
   }
