@@ -214,10 +214,14 @@ void ProgramState::raise_next_length(uint32_t length) {
 }
 
 void ProgramState::record_released_pieces(const v1::ReleasedPieces& pieces) {
+  PassState& pass = passes[get_pass_id(pieces)];
+  const auto ancestors = std::make_shared<const std::string>(pieces.ancestors());
   for (int index = 0; index < std::min(pieces.begin_keys_size(), pieces.durations_ms_size());
        ++index) {
-    passes[get_pass_id(pieces)].piece_durations_ms[decode_key(pieces.begin_keys(index))] =
+    const Prefix key = decode_key(pieces.begin_keys(index));
+    pass.piece_durations_ms[key] =
         std::clamp<int64_t>(pieces.durations_ms(index), 0, kMaxRangeDurationMs);
+    if (!ancestors->empty()) pass.piece_ancestors[key] = ancestors;
   }
 }
 
@@ -249,6 +253,7 @@ void ProgramState::finish_refresh() {
     const RangeSet& covered = get_coverage(id).covered;
     const auto is_covered = [&](const auto& entry) { return covered.contains(entry.first); };
     std::erase_if(pass.piece_durations_ms, is_covered);
+    std::erase_if(pass.piece_ancestors, is_covered);
     std::erase_if(pass.slots_by_continuation, is_covered);
   }
   if (service_core_ms == 0) initial_stored_count_ = get_stored_count();

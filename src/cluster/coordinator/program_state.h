@@ -26,6 +26,7 @@ struct PassState {
   RangeSet claimed;
   RangeSet claimed_before_refresh;
   std::map<Prefix, int64_t> piece_durations_ms;  // By the first key of each released piece.
+  std::map<Prefix, std::shared_ptr<const std::string>> piece_ancestors;  // The same.
 
   // Notes the key at which the slot of a finished lease reuses the most: the next subtree of its
   // chain (see subtree_selector.h), or else the end of its range.

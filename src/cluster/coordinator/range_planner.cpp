@@ -203,6 +203,12 @@ class GrantPlanner {
     lease.set_slot_index(slot.slot_index);
     lease.set_has_estimate(free.duration_ms.has_value());
     lease.set_remaining_ms(free.duration_ms.value_or(0));
+    // A retry is to depend on no other worker.
+    const auto& ancestors = survey_.program->passes[pass].piece_ancestors;
+    if (const auto entry = ancestors.find(free.range.begin);
+        entry != ancestors.end() && !free.is_retry) {
+      grant.set_ancestors(*entry->second);
+    }
     slot.worker->add_commands(std::move(commands), context_.now_ms);
     ++grant_count_;
   }

@@ -111,11 +111,13 @@ void ExecutionSlot::check_retained_session() {
   if (retained_) scope_.post_task(kRetentionCheckIntervalMs, [this] { check_retained_session(); });
 }
 
-std::shared_ptr<RangeExecution> ExecutionSlot::start_range(const v1::LeaseReport& lease) {
+std::shared_ptr<RangeExecution> ExecutionSlot::start_range(const v1::GrantCommand& grant) {
+  const v1::LeaseReport& lease = grant.lease();
   if (!is_prepared() || range_ || !is_same_program(lease.program(), assignment_.program())) {
     return nullptr;
   }
-  range_ = std::make_shared<RangeExecution>(assignment_, lease, context_.options);
+  range_ = std::make_shared<RangeExecution>(assignment_, lease, context_.options,
+                                            decode_ancestors(grant.ancestors()));
   lease_id_ = lease.lease_id();
   is_warm_ = true;
   start_next_step();

@@ -39,7 +39,7 @@ class ExecutionSlot {
 
   void assign_program(const v1::AssignCommand& assignment);
   // Returns null if the slot cannot take `lease`.
-  std::shared_ptr<RangeExecution> start_range(const v1::LeaseReport& lease);
+  std::shared_ptr<RangeExecution> start_range(const v1::GrantCommand& grant);
   // Returns false if the slot cannot take the batch.
   bool start_batch(const v1::BatchCommand& command);
   // Returns false unless the slot has a warm executor of the check's program.

@@ -140,7 +140,8 @@ ChunkStatistics ExecutorSession::add_timing(ChunkStatistics statistics) {
 }
 
 RangeExecution::RangeExecution(const v1::AssignCommand& assignment, const v1::LeaseReport& lease,
-                               const WorkerOptions& options)
+                               const WorkerOptions& options,
+                               std::vector<SharedAncestor> received_ancestors)
     : lease_(lease),
       scope_(make_chunk_scope(assignment, get_pass_id(lease))),
       worker_name_(options.node_name),
@@ -148,10 +149,15 @@ RangeExecution::RangeExecution(const v1::AssignCommand& assignment, const v1::Le
       begin_key_(decode_key(lease.range().begin())),
       granted_end_key_(decode_key(lease.range().end())),
       walk_(make_walk(assignment, scope_, decode_range(lease.range()))),
+      received_ancestors_(std::move(received_ancestors)),
       builder_(scope_, begin_key_),
       chunk_begin_key_(begin_key_),
       chunk_interval_ms_(options.min_chunk_interval_ms),
-      max_chunk_interval_ms_(options.max_chunk_interval_ms) {}
+      max_chunk_interval_ms_(options.max_chunk_interval_ms) {
+  std::erase_if(received_ancestors_, [this](const SharedAncestor& ancestor) {
+    return ancestor.worker_name.empty() || !is_proper_ancestor(ancestor.record.prefix, begin_key_);
+  });
+}
 
 SliceResult RangeExecution::run_slice(ExecutorSession& session, int64_t max_time_us) {
   const int64_t start_time_us = session.environment->get_monotonic_time_us();
@@ -232,6 +238,8 @@ void RangeExecution::finish_chunk(ChunkStatistics statistics) {
   Prefix cursor = walk_->get_remaining_range().begin;
   if (cursor <= chunk_begin_key_) return;
   statistics.timing.worker_name = worker_name_;
+  for (const SharedAncestor& ancestor : received_ancestors_)
+    statistics.timing.ancestor_worker_names.push_back(ancestor.worker_name);
   statistics.timing.is_check = lease_.is_check();
   finished_chunks_.push_back(builder_.finish_chunk(cursor, statistics));
   chunk_begin_key_ = std::move(cursor);
@@ -256,13 +264,40 @@ void RangeExecution::store_execution(Execution& execution) {
   record_blocked_schedule(/*depends_on_worker=*/true);
 }
 
+const SharedAncestor* RangeExecution::find_received_ancestor(const Prefix& prefix) const {
+  const auto ancestor = std::ranges::find_if(received_ancestors_, [&](const SharedAncestor& other) {
+    return other.record.prefix == prefix;
+  });
+  return ancestor == received_ancestors_.end() ? nullptr : &*ancestor;
+}
+
+// Every executor runs the root anyway. A record with findings may need an output.
+bool RangeExecution::shares_ancestor(const Record& ancestor) const {
+  return schedule_time_us_ >= kMinSlowAncestorUs && !ancestor.prefix.empty() &&
+         ancestor.findings.empty();
+}
+
+std::string RangeExecution::encode_shared_ancestors() const {
+  std::vector<SharedAncestor> path;
+  bool has_record = false;
+  for (const Record* record : walk_->list_ancestors()) {
+    SharedAncestor& ancestor = path.emplace_back(SharedAncestor{{.prefix = record->prefix}});
+    if (!shares_ancestor(*record)) continue;
+    const SharedAncestor* received = find_received_ancestor(record->prefix);
+    ancestor = {*record, received ? received->worker_name : worker_name_};
+    has_record = true;
+  }
+  return has_record ? encode_ancestors(scope_, path) : "";
+}
+
 bool RangeExecution::reuse_ancestor(ExecutorSession& session) {
   const Prefix* prefix = walk_->find_planned_ancestor();
   if (prefix == nullptr) return false;
-  const auto record = std::ranges::find(session.slow_ancestors, *prefix, &Record::prefix);
-  if (record == session.slow_ancestors.end()) return false;
+  const SharedAncestor* received = find_received_ancestor(*prefix);
+  const auto own = std::ranges::find(session.slow_ancestors, *prefix, &Record::prefix);
+  if (!received && own == session.slow_ancestors.end()) return false;
   const uint64_t replay_count = chunk_statistics_.ancestor_replay_count;
-  accept_executions(session, {Execution{*record}});
+  accept_executions(session, {Execution{received ? received->record : *own}});
   chunk_statistics_.ancestor_replay_count = replay_count;
   schedule_time_us_ = session.get_schedule_time_us();
   return true;
@@ -375,8 +410,13 @@ v1::LeaseReport RangeExecution::build_report_locked() const {
   report.set_schedule_time_ms(schedule_time_us_ / 1000);
   report.set_remaining_ms(estimate_duration_ms(remaining_count));
   if (pieces.size() > 1) {
+    const std::vector<const Record*> ancestors = walk_->list_ancestors();
+    const bool is_seek_free =
+        schedule_time_us_ >= kMinSlowAncestorUs && !ancestors.empty() &&
+        std::ranges::all_of(std::span(ancestors).subspan(1),
+                            [this](const Record* ancestor) { return shares_ancestor(*ancestor); });
     const double min_piece_size =
-        kMinPieceSchedulesPerLevel * std::max<double>(remaining.begin.size(), 2);
+        is_seek_free ? 1 : kMinPieceSchedulesPerLevel * std::max<double>(remaining.begin.size(), 2);
     report.set_max_piece_count(static_cast<uint32_t>(
         std::min<double>(remaining_count / min_piece_size, kMaxSplitPieceCount)));
   }
@@ -411,6 +451,7 @@ v1::ReleasedPieces RangeExecution::split_range(const v1::SplitCommand& command) 
   walk_->shrink_range(pieces.front().range.end);
   *released.mutable_program() = lease_.program();
   set_pass_id(released, get_pass_id(lease_));
+  released.set_ancestors(encode_shared_ancestors());
   for (const RangePiece& piece : std::span(pieces).subspan(1)) {
     released.add_begin_keys(encode_key(piece.range.begin));
     released.add_durations_ms(estimate_duration_ms(piece.estimated_count));

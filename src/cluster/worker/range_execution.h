@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cluster/run/control_protocol.h"
+#include "cluster/worker/shared_ancestors.h"
 #include "cluster/worker/slot_timer.h"
 #include "cluster/worker/worker.h"
 #include "search/chunk/chunk_builder.h"
@@ -74,7 +75,7 @@ std::string make_blocked_chunk(const ChunkScope& scope, KeyRange range, const st
 class RangeExecution {
  public:
   RangeExecution(const v1::AssignCommand& assignment, const v1::LeaseReport& lease,
-                 const WorkerOptions& options);
+                 const WorkerOptions& options, std::vector<SharedAncestor> received_ancestors = {});
 
   // Blocks for at most about kMaxSliceTimeUs and `max_time_us`, or one schedule if that is longer.
   // Throws kCorruptData if the executor's files are damaged.
@@ -94,8 +95,13 @@ class RangeExecution {
 
  private:
   void run_batch(ExecutorSession& session, std::unique_lock<std::mutex>& lock);
-  // Returns false if the planned batch does not start with one of session.slow_ancestors.
+  // Returns false if the planned batch does not start with a known ancestor.
   bool reuse_ancestor(ExecutorSession& session);
+  // Returns null unless received_ancestors_ has the record of `prefix`.
+  const SharedAncestor* find_received_ancestor(const Prefix& prefix) const;
+  // Whether the pieces of a split get `ancestor`, so that their seeks do not run it.
+  bool shares_ancestor(const Record& ancestor) const;
+  std::string encode_shared_ancestors() const;
   void accept_executions(ExecutorSession& session, std::vector<Execution> executions);
   // Replaces the record by a blocked one if no chunk can hold it.
   void store_execution(Execution& execution);
@@ -115,6 +121,7 @@ class RangeExecution {
   const Prefix begin_key_;
   const Prefix granted_end_key_;
   std::unique_ptr<RangeWalk> walk_;
+  std::vector<SharedAncestor> received_ancestors_;  // Of begin_key_, apart from the root.
   double schedule_time_us_ = 0;
   int64_t busy_time_us_ = 0;
 

@@ -210,7 +210,7 @@ class Worker::Service final : public SlotObserver {
       request_heartbeats();
     }
     for (const v1::GrantCommand& grant : commands.grants()) {
-      if (auto execution = slots_.at(grant.slot_index()).start_range(grant.lease())) {
+      if (auto execution = slots_.at(grant.slot_index()).start_range(grant)) {
         leases_[grant.lease().lease_id()] = {std::move(execution), grant.lease(), get_time_ms()};
       }
       request_heartbeats();

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "search/schedule/activity.h"
 #include "search/schedule/fallback_reason.h"
@@ -44,10 +45,12 @@ struct ChunkTiming {
   int64_t end_unix_time_ms = 0;
   ActivityTimes times;
   bool is_check = false;  // It repeats another worker's schedules on purpose, and outside any slot.
+  // The other workers that have run some of its ancestors.
+  std::vector<std::string> ancestor_worker_names;
 
   bool operator==(const ChunkTiming&) const = default;
   void visit_fields(auto& visit) {
-    visit(worker_name, slot_index, end_unix_time_ms, times, is_check);
+    visit(worker_name, slot_index, end_unix_time_ms, times, is_check, ancestor_worker_names);
   }
 };
 

@@ -29,6 +29,8 @@ class RangeWalk {
   virtual void plan_batch(size_t max_count) = 0;
   // If the batch starts with a proper ancestor of the first key, returns that.
   virtual const Prefix* find_planned_ancestor() const { return nullptr; }
+  // The proper ancestors of the cursor, from the root on, as far as they have run.
+  virtual std::vector<const Record*> list_ancestors() const { return {}; }
   // Runs a leading part of the batch. If it throws, the walk is unchanged.
   virtual std::vector<Execution> execute_batch(Executor& executor,
                                                uint32_t time_budget_ms) const = 0;

@@ -64,6 +64,13 @@ const Prefix* TreeWalk::find_planned_ancestor() const {
   return is_proper_ancestor(prefix, range_.begin) ? &prefix : nullptr;
 }
 
+std::vector<const Record*> TreeWalk::list_ancestors() const {
+  std::vector<const Record*> records;
+  for (size_t depth = 0; depth + 1 < path_.size(); ++depth)
+    records.push_back(&path_[depth]->execution.record);
+  return records;
+}
+
 std::vector<Execution> TreeWalk::execute_batch(Executor& executor, uint32_t time_budget_ms) const {
   return executor.execute_schedules({batch_prefixes_.data(), batch_nodes_.size()}, time_budget_ms);
 }

@@ -21,6 +21,7 @@ class TreeWalk final : public RangeWalk {
 
   void plan_batch(size_t max_count) override;
   const Prefix* find_planned_ancestor() const override;
+  std::vector<const Record*> list_ancestors() const override;
   std::vector<Execution> execute_batch(Executor& executor, uint32_t time_budget_ms) const override;
   void accept_executions(std::vector<Execution> executions, const ExecutionSink& sink) override;
   KeyRange get_remaining_range() const override;

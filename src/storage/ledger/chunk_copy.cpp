@@ -20,8 +20,9 @@ std::vector<StoreWrite> prepare_chunk_copies(const ObjectStore& store,
     header.scope.run_id = request.target_run_id();
     header.scope.program_index = request.target_program_index();
     const ChunkTiming timing = header.statistics.timing;
-    header.statistics = {
-        .timing = {.worker_name = timing.worker_name, .is_check = timing.is_check}};
+    header.statistics = {.timing = {.worker_name = timing.worker_name,
+                                    .is_check = timing.is_check,
+                                    .ancestor_worker_names = timing.ancestor_worker_names}};
     chunk.set_content(pack_chunk(header, columns));
     chunk.set_id(compute_content_hash(chunk.content()));
     writes.push_back({request.target_run_id(), std::move(chunk)});

@@ -17,7 +17,8 @@ struct MessageMapping<std::pair<Outcome, std::string>> {
 
 HEDDLE_MAP_STRUCT(ChunkScope, run_id, program_index, pass, max_switches, kind);
 HEDDLE_MAP_STRUCT(KeyRange, begin, end);
-HEDDLE_MAP_STRUCT(ChunkTiming, worker_name, slot_index, end_unix_time_ms, times, is_check);
+HEDDLE_MAP_STRUCT(ChunkTiming, worker_name, slot_index, end_unix_time_ms, times, is_check,
+                  ancestor_worker_names);
 HEDDLE_MAP_STRUCT(ChunkStatistics, ancestor_replay_count, cpu_time_us, busy_time_us,
                   fallback_counts, timing);
 HEDDLE_MAP_STRUCT(ChunkHeader, scope, range, record_count, statistics);

@@ -246,8 +246,12 @@ class RunVerifier::State {
 
   void add_chunk(const ObjectId& id, const ChunkSummary& summary) {
     const uint32_t program_index = summary.header.scope.program_index;
-    if (program_index >= programs_.size() ||
-        std::ranges::count(excluded_workers_, summary.header.statistics.timing.worker_name) > 0) {
+    const ChunkTiming& timing = summary.header.statistics.timing;
+    const auto is_excluded = [this](const std::string& name) {
+      return std::ranges::count(excluded_workers_, name) > 0;
+    };
+    if (program_index >= programs_.size() || is_excluded(timing.worker_name) ||
+        std::ranges::any_of(timing.ancestor_worker_names, is_excluded)) {
       return;
     }
     ++chunk_count_;

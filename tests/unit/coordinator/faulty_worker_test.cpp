@@ -103,6 +103,17 @@ TEST_P(FaultyWorkerResumeTest, ResumeRepeatsTheWorkOfTheNamedWorker) {
 
 INSTANTIATE_TEST_SUITE_P(UsesBatches, FaultyWorkerResumeTest, testing::Bool());
 
+TEST(FaultyWorkerTest, ResumeWithoutAWorkerDiscardsTheAncestorsThatItHasShared) {
+  SimulatedCluster cluster({.storage_count = 1, .worker_count = 8});
+  cluster.get_environment("worker-1").change_execution = [](Execution& execution) {
+    if (!execution.record.prefix.empty()) ++execution.record.fingerprint;
+  };
+  const std::string run_id = cluster.submit_run({{kSmallProgram.model, {2}, 200'000}});
+  ASSERT_EQ(cluster.wait_for_run(run_id).run.get_status(), RunStatus::kIncomplete);
+  cluster.resume_run(run_id, {.excluded_workers = {"worker-1"}});
+  expect_complete(cluster.wait_for_run(run_id), kSmallCount);
+}
+
 RunReport run_with_baseline(SimulatedCluster& cluster, Submission submission,
                             const RunReport& baseline) {
   submission.baseline = std::make_shared<RunReport>(baseline);

@@ -36,6 +36,16 @@ TEST(SchedulingTest, SlowSchedulesAreRarelyReplayed) {
   EXPECT_LT(get_wall_time_ms(report), 1.4 * 2'586 * 2'000 / 100);
 }
 
+// Each worker runs the root, and the later passes repeat about 270 schedules of the earlier ones.
+TEST(SchedulingTest, PiecesOfADeepTreeDoNotRunTheirSlowAncestors) {
+  SimulatedCluster cluster({.storage_count = 1, .worker_count = 100});
+  const RunReport report =
+      cluster.wait_for_run(cluster.submit_run({{kSmallProgram.model, {2}, 2'000'000}}));
+  expect_complete(report, kSmallCount);
+  EXPECT_LT(count_executions(cluster), 1.25 * kSmallCount);
+  EXPECT_LT(get_wall_time_ms(report), 1.4 * kSmallCount * 2'000 / 100);
+}
+
 TEST(SchedulingTest, StartsFewExecutorsForASuite) {
   SimulatedCluster cluster({.worker_count = 1, .worker = {.slot_count = 8}});
   const RunReport report = cluster.wait_for_run(cluster.submit_run(std::vector(20, kSmallProgram)));
