@@ -1,6 +1,7 @@
 #include "runtime/host/scheduler/heap_scan.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace heddle::runtime {
 
@@ -74,26 +75,22 @@ std::vector<HeapBlock> HeapScan::list_unreached_blocks() {
   return blocks;
 }
 
+// A block that the first pass selects is reachable from no earlier one, so the second pass, in the
+// reverse order, keeps one block of each cycle or single block that no other leads to.
 std::vector<HeapBlock> HeapScan::select_direct_leaks(const std::vector<HeapBlock>& blocks) {
-  tsl::robin_set<uint64_t, AddressHash> targets;
-  for (const HeapBlock& block : blocks) {
-    if (reached_blocks_.contains(block.bytes.begin)) continue;
-    visit_pointers(block.bytes, [&](uint64_t /*address*/, uint64_t value) {
-      const std::optional<HeapBlock> target = index_.find_block(value);
-      if (target && target->bytes != block.bytes) targets.insert(target->bytes.begin);
-      return true;
-    });
-  }
-  std::vector<HeapBlock> leaks;
-  for (const bool selects_cycles : {false, true}) {
-    for (const HeapBlock& block : blocks) {
-      const uint64_t pointer = block.bytes.begin;
-      if (reached_blocks_.contains(pointer) || (!selects_cycles && targets.contains(pointer)))
-        continue;
+  const auto reachable_blocks = reached_blocks_;
+  const int64_t leaked_count = missing_count_;
+  std::vector<HeapBlock> leaks = blocks;
+  for (int pass = 0; pass < 2; ++pass) {
+    reached_blocks_ = reachable_blocks;
+    missing_count_ = leaked_count;
+    pending_ranges_.clear();
+    for (const HeapBlock& block : std::exchange(leaks, {})) {
+      if (!mark_block(block.bytes.begin)) continue;
       leaks.push_back(block);
-      mark_block(pointer);
       scan_pending_ranges();
     }
+    std::ranges::reverse(leaks);
   }
   return leaks;
 }
