@@ -81,7 +81,7 @@ def print_ratios(rounds: list[dict[str, dict[str, tuple[float, str]]]]) -> None:
         highest = ", ".join(f"{name} {exp(median):.3f}" for median, name in medians[-3:])
         print(f"default / {variant}: {exp(statistics.mean(values)):.4f} +- {error:.4f}", end=" ")
         print(f"in {len(values)} pairs of {len(medians)} programs; highest medians: {highest}")
-    hashes = defaultdict(set)
+    hashes: dict[str, set[str]] = defaultdict(set)
     for results in rounds:
         for program, costs in results.items():
             hashes[program] |= {record_hash for _, record_hash in costs.values()}

@@ -1,0 +1,146 @@
+"""Compares the executors on many generated programs, beyond what the tests have time for.
+
+Usage, in tests/: python3 -m semantics.long_comparison FIRST_BATCH END_BATCH [FAMILY...]
+
+Each batch of each family runs once under `replay`, and under each configuration of `auto`.
+The suites with a difference stay in the temporary directory.
+"""
+
+import os
+import re
+import shutil
+import sys
+import tempfile
+from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from semantics.batches import list_batch_seeds, make_compile_options
+from support.client import Client, write_suite
+from support.compiler import compile_program
+
+# The number of jobs and HEDDLE_JOB_MEMORY_MIB of each configuration of `auto`.
+CONFIGURATIONS = {"default": (1, 1024), "tiny_cache": (1, 8), "three_jobs": (3, 1024)}
+
+
+def list_conflict_programs(batch_index):
+    binary = compile_program("fixtures/random_conflicts.c", **make_compile_options(batch_index % 8))
+    thread_count, max_switches = [(2, 2), (3, 1), (2, 1)][batch_index % 3]
+    settings = {"bound": 3, "max_switches": max_switches, "allow_uninstrumented": ["copy_hidden"]}
+    return [
+        {"command": [binary, seed, thread_count, 0]} | settings
+        for seed in list_batch_seeds(batch_index, 23)
+    ]
+
+
+def list_library_programs(batch_index):
+    options = make_compile_options(batch_index % 8)
+    binary = compile_program("fixtures/random_library_calls.cpp", **options)
+    # Each program leaks, and a schedule with a leak is never predicted.
+    settings = {"bound": 1, "leak_check": batch_index % 3 == 0}
+    return [
+        {"command": [binary], "env": {"SEED": str(seed)}} | settings
+        for seed in list_batch_seeds(batch_index, 20)
+    ]
+
+
+def list_operation_programs(batch_index):
+    binary = compile_program(
+        "fixtures/random_operations.c", **make_compile_options(batch_index % 8)
+    )
+    return [{"command": [binary, seed]} for seed in list_batch_seeds(batch_index, 6)]
+
+
+def list_hidden_state_programs(batch_index):
+    binary = compile_program("fixtures/random_hidden_state.c", flags=["-O2"])
+    return [{"command": [binary, seed]} for seed in list_batch_seeds(batch_index, 6)]
+
+
+def list_memory_programs(batch_index):
+    flags = ("-mavx2", "-mcx16", f"-DSCALE={8 if batch_index % 4 in (0, 3) else 1}")
+    options = make_compile_options(batch_index % 8, *flags)
+    binary = compile_program("fixtures/random_memory.c", **options)
+    return [
+        {"command": [binary, batch_index, defect], "bound": 1}
+        for defect in ("pass", "data_race", "use_after_free")
+    ]
+
+
+def list_helper_programs(batch_index):
+    options = make_compile_options(batch_index % 8)
+    binary = compile_program("fixtures/random_helper_calls.cpp", **options)
+    return [{"command": [binary, seed], "bound": 1} for seed in list_batch_seeds(batch_index, 8)]
+
+
+FAMILIES = {
+    "conflicts": list_conflict_programs,
+    "library_calls": list_library_programs,
+    "operations": list_operation_programs,
+    "hidden_state": list_hidden_state_programs,
+    "helpers": list_helper_programs,
+    "memory": list_memory_programs,
+}
+
+
+def explore_suite(suite, executor, job_count, job_memory_mib):
+    """Returns the records by program, and the programs that diverged or are incomplete."""
+    os.environ["HEDDLE_JOB_MEMORY_MIB"] = str(job_memory_mib)
+    client = Client("--data-dir", suite.parent / "data")
+    run = client.explore_suite(suite, ["--jobs", job_count, "--executor", executor])
+    records = defaultdict(list)
+    for record in run.list_records():
+        records[record["program"]].append(record)
+    failed_names = {
+        program["name"]
+        for program in run.report["programs"]
+        if program["divergences"]
+        or program["status"] != "complete"
+        or any("differs" in reason["cause"] for reason in program["statistics"]["fallback_reasons"])
+    }
+    return records, failed_names
+
+
+def compare_batch(family, batch_index):
+    """Returns counts of what was compared, and prints each difference."""
+    os.environ["HEDDLE_IGNORE_MEMOIZATION_COST"] = "1"
+    entries = FAMILIES[family](batch_index)
+    entries = [{"name": f"program_{index}"} | entry for index, entry in enumerate(entries)]
+    directory = Path(tempfile.mkdtemp(prefix=f"{family}_{batch_index}_"))
+    suite = write_suite(directory / "suite.toml", entries)
+    expected, failed_names = explore_suite(suite, "replay", 1, 1024)
+    failures = [("replay", name) for name in sorted(failed_names)]
+    for configuration, resources in CONFIGURATIONS.items():
+        actual, failed_names = explore_suite(suite, "auto", *resources)
+        failed_names |= {name for name in {*expected, *actual} if actual[name] != expected[name]}
+        failures += [(configuration, name) for name in sorted(failed_names)]
+    for configuration, name in failures:
+        print(f"FAILED: {suite}: {name} with {configuration}", flush=True)
+    if not failures:
+        shutil.rmtree(directory)
+
+    counts = Counter({f"{family} programs": len(entries), "failures": len(failures)})
+    for records in expected.values():
+        counts[f"{family} schedules"] += len(records)
+        prefixes = " ".join(record["prefix"] for record in records)
+        counts.update({f"programs with :{kind}" for kind in re.findall(":([a-z_]+)", prefixes)})
+        counts.update({f"programs with {record['outcome']}" for record in records})
+    print(f"{family} {batch_index}: {dict(counts)}", flush=True)
+    return counts
+
+
+def main():
+    first_batch, end_batch, *families = sys.argv[1:]
+    batches = [
+        (family, batch_index)
+        for batch_index in range(int(first_batch), int(end_batch))
+        for family in families or FAMILIES
+    ]
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        totals = sum(executor.map(compare_batch, *zip(*batches, strict=True)), Counter())
+    for name, count in sorted(totals.items()):
+        print(f"{count:10} {name}")
+    return 1 if totals["failures"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
