@@ -75,6 +75,29 @@ def test_estimate_of_a_small_tree_is_exact(client, counter_program):
     assert [row["schedule_count"] for row in program["bounds"]] == [3, 12, 32]
 
 
+def test_estimate_keeps_going_without_the_programs_that_cannot_run(
+    client, counter_program, tmp_path
+):
+    (tmp_path / "input").write_text("undeclared")
+    reader = compile_text('#include <stdio.h>\nint main(void) { return !fopen("input", "r"); }')
+    programs = [
+        {"name": "missing", "command": ["missing"]},
+        {"name": "counter", "command": [counter_program, 2, 2]},
+        {"name": "blocked", "command": [reader]},
+    ]
+    arguments = ("estimate", "--keep-going", write_suite(tmp_path / "suite.toml", programs))
+    estimate = json.loads(client.run_command(*arguments, "--format=json", exit_codes=(0,)).stdout)
+    assert [(item["name"], item["schedule_count"]) for item in estimate["programs"]] == [
+        ("counter", 32)
+    ]
+    causes = {item["name"]: item["cause"] for item in estimate["omitted_programs"]}
+    assert "does not exist" in causes["missing"]
+    assert "undeclared file" in causes["blocked"]
+    assert "blocked: not estimated: " in client.run_command(*arguments, exit_codes=(0,)).stdout
+    result = client.run_command(*arguments, "--program=blocked", exit_codes=(2,))
+    assert "undeclared file" in result.stderr
+
+
 def test_sample_is_never_complete(client, counter_program):
     run = client.read_report("sample", "--count", 50, "--", counter_program, 2, 1)
     assert (run.exit_code, run.get_program()["schedule_count"]) == (3, 0)

@@ -51,6 +51,12 @@ def test_card_has_only_the_evidence_of_its_bug(browser, client, tmp_path):
     assert len(read_texts(browser, "circle.failure")) == 1
 
 
+def test_row_of_a_skipped_program_says_so(browser, client, tmp_path):
+    binary = compile_text("int main(void) { return 77; }")
+    show_report(browser, client.explore_program(binary, options=["--skip-exit-code=77"]), tmp_path)
+    assert read_texts(browser, "#programs .cause") == ["skipped"]
+
+
 def test_deviation_is_named_and_marked(browser, client, tmp_path):
     binary = compile_text("""#include "test_threads.h"
         atomic_int payload, flag;

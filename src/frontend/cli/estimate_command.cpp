@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/parallel.h"
+#include "base/task_scope.h"
 #include "base/text.h"
 #include "execution/executor/factory.h"
 #include "frontend/cli/command_support.h"
@@ -89,6 +90,32 @@ std::vector<ProgramEstimate> estimate_programs(const Submission& submission, uin
   return estimates;
 }
 
+// Removes the programs whose root cannot run from `submission`, unless that leaves none.
+std::vector<OmittedProgram> remove_unrunnable_programs(Submission& submission) {
+  std::vector<SubmittedProgram>& programs = submission.programs;
+  const TemporaryDirectory work_directory;
+  std::vector<std::optional<std::string>> causes(programs.size());
+  run_in_parallel(programs.size(), get_default_job_count(), [&](size_t index) {
+    const Result<> result = capture_result([&] {
+      const auto executor = create_executor(programs[index].program, ExecutorKind::kReplay,
+                                            work_directory.get_path());
+      causes[index] =
+          executor->execute_schedules(std::array{Prefix{}}, 0).front().record.blocked_cause;
+    });
+    if (!result.is_ok()) causes[index] = result.get_error().what();
+  });
+  if (std::ranges::all_of(causes, &std::optional<std::string>::has_value)) return {};
+  std::vector<OmittedProgram> omitted_programs;
+  for (size_t index = 0; SubmittedProgram & program : std::exchange(programs, {})) {
+    if (const std::optional<std::string>& cause = causes[index++]) {
+      omitted_programs.push_back({program.name, *cause});
+    } else {
+      programs.push_back(std::move(program));
+    }
+  }
+  return omitted_programs;
+}
+
 bool has_large_tree_for_cpu_count(const Program& program, const ProgramEstimate& estimate) {
   constexpr double kMinScheduleCount = 100'000;
   if (program.manifest.settings.cpu_count <= kReducedCpuCount ||
@@ -136,13 +163,16 @@ uint32_t get_target_core_count(const Arguments& arguments) {
 }  // namespace
 
 ExitCode execute_estimate(const Arguments& arguments) {
-  const Submission submission = load_programs(arguments);
+  Submission submission = load_programs(arguments);
   check_machine_support();
   const uint32_t core_count = get_target_core_count(arguments);
   SuiteEstimate suite{
-      .programs = estimate_programs(submission, core_count),
       .core_count = core_count,
       .available_time_ms = submission.options.deadline_ms.value_or(kDefaultFinishHorizonMs)};
+  if (arguments.suite_options.keep_going) {
+    suite.omitted_programs = remove_unrunnable_programs(submission);
+  }
+  suite.programs = estimate_programs(submission, core_count);
   estimate_reduced_trees(submission, suite);
   print_output(arguments.format == "json" ? format_estimate_json(suite)
                                           : format_estimate_text(suite));

@@ -104,6 +104,9 @@ std::string format_estimate_text(const SuiteEstimate& suite) {
     warnings += fmt::format("{}: {}\n", escape_terminal_text(program.name),
                             describe_oversized_tree(fitting));
   }
+  for (const auto& [name, cause] : suite.omitted_programs) {
+    warnings += escape_terminal_text(name + ": not estimated: " + cause) + "\n";
+  }
   return fmt::format(
       "{}\nTotal: {} core-hours, {} on {}; the time limit is {}.\n{}"
       "\nThe largest limits that fit together:\n{}",
@@ -139,6 +142,10 @@ std::string format_estimate_json(const SuiteEstimate& suite) {
       fitting_json["max_switches"] = convert_optional(fitting->max_switches);
     }
     document["programs"].push_back(program);
+  }
+  Json& omitted_json = document["omitted_programs"] = Json::array();
+  for (const auto& [name, cause] : suite.omitted_programs) {
+    omitted_json.push_back({{"name", name}, {"cause", cause}});
   }
   return serialize_json(document, 2);
 }

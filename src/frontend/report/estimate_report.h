@@ -17,8 +17,14 @@ struct ProgramEstimate {
   std::optional<TreeEstimate> reduced_tree;
 };
 
+struct OmittedProgram {
+  std::string name;
+  std::string cause;
+};
+
 struct SuiteEstimate {
   std::vector<ProgramEstimate> programs;
+  std::vector<OmittedProgram> omitted_programs;  // Those that cannot run. No total includes them.
   uint32_t core_count = 0;
   int64_t available_time_ms = 0;
 

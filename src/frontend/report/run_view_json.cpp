@@ -37,7 +37,7 @@ class TextList {
   std::vector<std::string> texts_;
 };
 
-// Returns why a program is incomplete, and its caveats.
+// Returns why a program is incomplete, whether it skips itself, and its caveats.
 std::vector<std::string> list_warnings(const RunReport& report, size_t index) {
   const ProgramResult& result = report.result.programs[index];
   std::vector<std::string> warnings;
@@ -48,6 +48,7 @@ std::vector<std::string> list_warnings(const RunReport& report, size_t index) {
       result.unexplored_prefix_count > unrunnable_count) {
     warnings.push_back(fmt::format("stopped: {}", stop_reason));
   }
+  if (report.run.programs[index].is_skipped) warnings.emplace_back("skipped");
   if (result.divergence_count > 0) warnings.emplace_back("nondeterministic");
   for (const BlockedGroup& group : result.blocked_groups)
     warnings.push_back("blocked: " + group.cause);

@@ -1,7 +1,10 @@
 // Checks, trials and `resume --without-worker`.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <random>
 
+#include "check_counter.h"
 #include "cluster/coordinator/investigation.h"
 #include "report_checks.h"
 
@@ -68,6 +71,25 @@ TEST(FaultyWorkerTest, WorkerWithOnePercentOfWrongRecordsIsNamed) {
   const RunReport report = run_long_suite(cluster);
   EXPECT_EQ(report.run.get_status(), RunStatus::kIncomplete);
   EXPECT_EQ(report.run.faulty_workers, Names{"worker-2"});
+}
+
+// A known issue. The verifier compares passes by their digests, which name no range and no worker.
+TEST(FaultyWorkerTest, ConflictBetweenTwoPassesStartsATrial) {
+  CheckCounter checks;
+  SimulatedCluster cluster;
+  bool is_corrupted = false;
+  for (const std::string& name : cluster.worker_names) {
+    cluster.get_environment(name).change_execution = [&](Execution& execution) {
+      Record& record = execution.record;
+      if (record.preemption_count != 1 || record.prefix.size() != 2) return;
+      if (!std::exchange(is_corrupted, true)) ++record.fingerprint;
+    };
+  }
+  // One slot runs it in a few milliseconds, so it has no split and no regular check.
+  const std::string run_id = cluster.submit_run({{kSmallProgram.model, {2}, 2}}, {.max_slots = 1});
+  ASSERT_EQ(cluster.wait_for_run(run_id).run.seal.divergence_count, 1);
+  const bool has_run_trial = checks.get_count() > 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_run_trial), "has_run_trial");
 }
 
 class FaultyWorkerResumeTest : public testing::TestWithParam<bool> {};
