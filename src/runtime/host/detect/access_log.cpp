@@ -1,5 +1,7 @@
 #include "runtime/host/detect/access_log.h"
 
+#include "runtime/host/support/line.h"
+
 namespace heddle::runtime {
 namespace {
 
@@ -18,8 +20,32 @@ constexpr uint64_t kPageComparisonCost = 4;
 constexpr uint64_t kSignaturesPerCostUnit = 8;
 constexpr uint64_t kWeightPerUnionCost = 2;
 constexpr uint64_t kMinUnionCost = 128;
+// The union of a batch pays if its weight is at most this times the pairs, with this many others.
+constexpr uint64_t kWeightPerPair = 2;
+constexpr size_t kMinUnionCandidateCount = 4;
 
 const BulkAccesses kNoBulkAccesses;
+
+// Calls visit(index) for the indexes below `count`, until that returns false, while the accesses of
+// the next items are being fetched. get_item(index) returns an Item.
+bool for_each_prefetched(size_t count, auto get_item, auto visit) {
+  constexpr size_t kDistance = 4;
+  constexpr int kStageCount = 3;
+  const auto prefetch_item = [&](size_t index, int stage) {
+    if (index < count) get_item(index).prefetch_stage(stage);
+  };
+  for (int stage = 0; stage < kStageCount; ++stage) {
+    const size_t end = std::min(count, (kStageCount - stage) * kDistance);
+    for (size_t index = 0; index < end; ++index) prefetch_item(index, stage);
+  }
+  for (size_t index = 0; index < count; ++index) {
+    for (int stage = 0; stage < kStageCount; ++stage) {
+      prefetch_item(index + (kStageCount - stage) * kDistance, stage);
+    }
+    if (!visit(index)) return false;
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -46,6 +72,33 @@ void AccessLog::Item::for_each_part(auto visit) const {
   get_bulk_accesses().for_each_access([&](const PageAccess& access) { visit({&access, 1}); });
   const IndividualAccesses accesses = get_individual_accesses();
   visit({accesses.begin(), accesses.size});
+}
+
+void AccessLog::Item::add_to_union(ConflictingBytes& bytes) const {
+  for_each_part([&](std::span<const PageAccess> accesses) {
+    for (const PageAccess& access : accesses) bytes.add_access(access);
+  });
+}
+
+bool AccessLog::Item::conflicts_with(const ConflictingBytes& bytes) const {
+  for (const PageAccess& access : get_individual_accesses()) {
+    if (bytes.conflicts_with(access)) return true;
+  }
+  return !get_bulk_accesses().regions.empty() && bytes.conflicts_with(get_bulk_accesses());
+}
+
+[[gnu::always_inline]] inline void AccessLog::Item::prefetch_stage(int stage) const {
+  const SegmentAccesses* segment = get_segment();
+  if (segment == nullptr) return;
+  if (stage == 0) {
+    prefetch_bytes(&segment->region_filter, 2 * kLineSize);
+  } else if (stage == 1) {
+    prefetch_bytes(segment->individual.data(), 2 * kLineSize);
+    prefetch_bytes(segment->pages.data(), 1);
+    if (!segment->bulk.regions.empty()) prefetch_bytes(segment->bulk.regions.data(), 1);
+  } else if (!segment->individual.empty()) {
+    prefetch_bytes(segment->individual.front().bytes.masks, 1);
+  }
 }
 
 [[gnu::noinline]] void AccessLog::ThreadLog::advance_time(uint32_t time) {
@@ -199,86 +252,66 @@ void AccessLog::update_histories() {
   for (ThreadId thread = 0; thread < thread_limit_; ++thread) {
     ThreadLog& log = logs_[thread];
     if (log.copied.item_count == log.counts.item_count) continue;
-    for (uint64_t index = log.copied.item_count + 1; index <= log.counts.item_count; ++index) {
-      const Item& item = log.items[index];
-      if (item.source.is_recorded == 0) continue;
+    const Item* items = &log.items[log.copied.item_count + 1];
+    const auto get_item = [&](size_t index) -> const Item& { return items[index]; };
+    for_each_prefetched(log.counts.item_count - log.copied.item_count, get_item, [&](size_t index) {
+      const Item& item = items[index];
+      if (item.source.is_recorded == 0) return true;
       item.for_each_part([&](std::span<const PageAccess> accesses) {
         histories_.record_accesses({thread, item.time, false, item.fenced_write}, accesses);
       });
-    }
+      return true;
+    });
     undo_log_.modify(log.copied) = {log.counts.item_count, log.counts.weight};
   }
 }
 
 bool AccessLog::passes_union(std::span<const Item> batch) {
   if (!unordered_.has_union && !build_union()) return false;
-  bool has_conflict = false;
-  for (const Item& item : batch) {
-    for (const PageAccess& access : item.get_individual_accesses()) {
-      has_conflict |= conflicts_with_union(access);
-    }
-    for (const auto& region : item.get_bulk_accesses().regions) {
-      uint64_t pages = 0;
-      for (const SparseByteSet& bytes : unions_) pages |= bytes.get_pages(region->get_region());
-      for (AccessKind kind : {AccessKind::kRead, AccessKind::kWrite}) {
-        for_each_page(region->get_region(), pages & region->get_pages(kind), [&](uint64_t page) {
-          has_conflict |= conflicts_with_union({page, kind, region->get_bytes(kind, page)});
-        });
-      }
-    }
-  }
-  return !has_conflict;
+  return for_each_prefetched(
+      batch.size(), [&](size_t index) -> const Item& { return batch[index]; },
+      [&](size_t index) { return !batch[index].conflicts_with(unordered_union_); });
 }
 
 // The union is built once the comparisons with the same accesses have cost as much.
 bool AccessLog::build_union() {
   if (unordered_.comparison_cost < unordered_.next_union_cost) return false;
-  const auto for_each_item = [&](auto visit) {
-    for_each_unordered_range(closed_, [&](const ThreadLog& log, uint32_t index) {
-      while (index != log.counts.item_count && visit(log.items[++index])) continue;
-    });
-  };
-  uint64_t cost = 0;
-  for_each_item([&](const Item& item) {
-    cost += item.get_segment() != nullptr
-                ? item.get_segment()->weight
-                : get_filter_weight(item.get_individual_accesses().begin()->bytes);
-    for (const PageAccess& access : item.get_individual_accesses()) {
-      cost += (access.page_count - 1) * get_filter_weight(access.bytes);
-    }
-    return cost / kWeightPerUnionCost <= unordered_.comparison_cost;
+  uint64_t estimated_weight = 0;
+  for_each_unordered_range(closed_, [&](const ThreadLog& log, uint32_t ordered_index) {
+    const uint32_t count = log.counts.item_count;
+    estimated_weight += log.counts.weight / count * (count - ordered_index);
   });
-  if (cost / kWeightPerUnionCost > unordered_.comparison_cost) {
-    unordered_.next_union_cost = 2 * unordered_.comparison_cost;
-    return false;
-  }
-  for (SparseByteSet& bytes : unions_) bytes.clear();
-  for_each_item([&](const Item& item) {
-    if (item.source.is_recorded == 0) return true;
-    item.for_each_part([&](std::span<const PageAccess> accesses) {
-      for (const PageAccess& access : accesses) {
-        if (!is_read_or_write(access.kind)) continue;
-        for (uint64_t page = access.page; page < access.get_pages().end; ++page) {
-          unions_[static_cast<size_t>(access.kind)].insert(page, access.bytes);
-        }
+  unordered_.next_union_cost = estimated_weight / kWeightPerUnionCost;
+  if (unordered_.comparison_cost < unordered_.next_union_cost) return false;
+
+  // The weights do not count the pages of a run.
+  uint64_t remaining_page_count = unordered_.comparison_cost / get_filter_weight({kAllBits});
+  unordered_.next_union_cost = 2 * unordered_.comparison_cost;
+  unordered_union_.clear();
+  bool is_complete = true;
+  for_each_unordered_range(closed_, [&](const ThreadLog& log, uint32_t ordered_index) {
+    const Item* items = &log.items[ordered_index + 1];
+    const auto get_item = [&](size_t index) -> const Item& { return items[index]; };
+    const auto add_item = [&](size_t index) {
+      for (const PageAccess& access : items[index].get_individual_accesses()) {
+        if (access.page_count - 1 > remaining_page_count) return false;
+        remaining_page_count -= access.page_count - 1;
       }
-    });
-    return true;
+      if (items[index].source.is_recorded != 0) items[index].add_to_union(unordered_union_);
+      return true;
+    };
+    is_complete = is_complete &&
+                  for_each_prefetched(log.counts.item_count - ordered_index, get_item, add_item);
   });
-  return unordered_.has_union = true;
+  return unordered_.has_union = is_complete;
 }
 
-bool AccessLog::conflicts_with_union(const PageAccess& access) const {
-  bool has_conflict = false;
-  for (size_t kind = 0; kind < unions_.size() && is_read_or_write(access.kind); ++kind) {
-    const SparseByteSet& bytes = unions_[kind];
-    if (bytes.empty() || !are_conflicting(static_cast<AccessKind>(kind), access.kind)) continue;
-    for_each_region(access.get_pages(), [&](uint64_t region, uint64_t pages) {
-      for_each_page(region, pages & bytes.get_pages(region),
-                    [&](uint64_t page) { has_conflict |= bytes.intersects(page, access.bytes); });
-    });
-  }
-  return has_conflict;
+inline bool AccessLog::has_passed(const Range& range) {
+  return range.end - range.begin >= kMinRememberedItemCount && passed_checks_[range.key] != 0;
+}
+
+inline void AccessLog::note_passed_range(const Range& range) {
+  if (range.end - range.begin >= kMinRememberedItemCount) passed_checks_[range.key] = 1;
 }
 
 bool AccessLog::compare_with_ranges(std::span<const Item> batch) {
@@ -286,37 +319,79 @@ bool AccessLog::compare_with_ranges(std::span<const Item> batch) {
   for (const ThreadLog& log : std::span(logs_).first(thread_limit_)) {
     max_cost += log.counts.weight - log.copied.weight;
   }
-  Comparison comparison{batch, {}, max_cost};
-  for (const Item& item : batch) comparison.conflicts.add_signature(item.signature);
-  comparison.conflicts = comparison.conflicts.get_conflicts();
   // Each stage first computes its keys, so that their slots are fetched at the same time.
   ranges_.clear();
   blocks_.clear();
   for_each_unordered_range(closed_, [&](const ThreadLog& log, uint32_t ordered_index) {
     ranges_.push_back(make_range(log.items.data(), ordered_index + 1, log.counts.item_count + 1));
   });
-  const auto is_remembered = [](const Range& range) {
-    return range.end - range.begin >= kMinRememberedItemCount;
-  };
-  const auto has_passed = [&](const Range& range) {
-    return is_remembered(range) && passed_checks_[range.key] != 0;
-  };
-  std::erase_if(ranges_, has_passed);
+  std::erase_if(ranges_, [&](const Range& range) { return has_passed(range); });
+  if (ranges_.empty()) return true;
   for (const Range& range : ranges_) divide_range(range);
   comparison_cost_ += blocks_.size();
-  const uint64_t initial_failure_count = count_failures();
-  uint64_t failure_count = initial_failure_count;
-  for (const Range& block : blocks_) {
-    if (has_passed(block)) continue;
-    if (!compare_with_range(comparison, block)) return false;
-    const uint64_t earlier_count = std::exchange(failure_count, count_failures());
-    if (failure_count == earlier_count && is_remembered(block)) passed_checks_[block.key] = 1;
+  std::erase_if(blocks_, [&](const Block& block) { return has_passed(block.range); });
+  for (const Block& block : blocks_) {
+    comparison_cost_ += (block.range.end - block.range.begin) / kSignaturesPerCostUnit;
   }
-  for (const Range& range : ranges_) {
-    if (failure_count == initial_failure_count && is_remembered(range))
-      passed_checks_[range.key] = 1;
-  }
+  if (comparison_cost_ > max_cost) return false;
+  collect_candidates(batch);
+  const uint64_t failure_count = count_failures();
+  if (!compare_with_candidates(batch, max_cost)) return false;
+  if (count_failures() != failure_count) return true;
+  for (const Range& range : ranges_) note_passed_range(range);
   return true;
+}
+
+void AccessLog::collect_candidates(std::span<const Item> batch) {
+  AccessSignature signature;
+  for (const Item& item : batch) signature.add_signature(item.signature);
+  const AccessSignature conflicts = signature.get_conflicts();
+  candidates_.clear();
+  for (auto& [range, candidate_end] : blocks_) {
+    for (const Item& item : std::span(range.items + range.begin, range.items + range.end)) {
+      if (item.signature.intersects(conflicts) && item.source.is_recorded != 0)
+        candidates_.push_back(&item);
+    }
+    candidate_end = candidates_.size();
+  }
+}
+
+bool AccessLog::compare_with_candidates(std::span<const Item> batch, uint64_t max_cost) {
+  const auto has_run = [](const Item& item) {
+    const IndividualAccesses accesses = item.get_individual_accesses();
+    return std::ranges::any_of(accesses,
+                               [](const PageAccess& access) { return access.page_count != 1; });
+  };
+  const bool uses_union = candidates_.size() * batch.size() * kWeightPerPair >= closed_.weight &&
+                          candidates_.size() >= kMinUnionCandidateCount &&
+                          std::ranges::none_of(batch, has_run);
+  if (uses_union) {
+    batch_union_.clear();
+    for (const Item& item : batch) item.add_to_union(batch_union_);
+  }
+  auto block = blocks_.begin();
+  uint64_t failure_count = count_failures();
+  // Remembers the blocks that end before the candidate with `index`.
+  const auto finish_blocks = [&](size_t index) {
+    for (; block != blocks_.end() && block->candidate_end <= index; ++block) {
+      const uint64_t earlier_count = std::exchange(failure_count, count_failures());
+      if (failure_count == earlier_count) note_passed_range(block->range);
+    }
+  };
+  const auto get_item = [&](size_t index) -> const Item& { return *candidates_[index]; };
+  const bool is_complete = for_each_prefetched(candidates_.size(), get_item, [&](size_t index) {
+    finish_blocks(index);
+    const Item& earlier = get_item(index);
+    comparison_cost_ += kPageComparisonCost;
+    if (uses_union && !earlier.conflicts_with(batch_union_)) return comparison_cost_ <= max_cost;
+    const AccessSignature conflicts = earlier.signature.get_conflicts();
+    for (const Item& item : batch) {
+      if (item.signature.intersects(conflicts)) compare_items(item, earlier);
+    }
+    return comparison_cost_ <= max_cost;
+  });
+  if (is_complete) finish_blocks(candidates_.size());
+  return is_complete;
 }
 
 inline AccessLog::Range AccessLog::make_range(const Item* items, uint32_t begin,
@@ -333,22 +408,8 @@ void AccessLog::divide_range(const Range& range) {
   for (uint32_t begin = range.begin, end = 0; begin < range.end; begin = end) {
     const uint32_t size = std::min(begin & -begin, std::bit_floor(range.end - begin));
     end = std::min<uint32_t>(range.end, align_up(begin + size, kMinRememberedItemCount));
-    blocks_.push_back(make_range(range.items, begin, end));
+    blocks_.push_back({make_range(range.items, begin, end)});
   }
-}
-
-bool AccessLog::compare_with_range(const Comparison& comparison, const Range& range) {
-  comparison_cost_ += (range.end - range.begin) / kSignaturesPerCostUnit;
-  for (const Item& earlier : std::span(range.items + range.begin, range.items + range.end)) {
-    if (!earlier.signature.intersects(comparison.conflicts) || earlier.source.is_recorded == 0)
-      continue;
-    if (comparison_cost_ > comparison.max_cost) return false;
-    const AccessSignature conflicts = earlier.signature.get_conflicts();
-    for (const Item& item : comparison.batch) {
-      if (item.signature.intersects(conflicts)) compare_items(item, earlier);
-    }
-  }
-  return comparison_cost_ <= comparison.max_cost;
 }
 
 void AccessLog::compare_items(const Item& item, const Item& earlier) {

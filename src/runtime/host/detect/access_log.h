@@ -3,16 +3,17 @@
 // Each thread has a log of its accesses. Those that do not happen before a new access are the ends
 // of the other threads' logs, and a sum of hashes identifies them. Consecutive accesses of a thread
 // with one vector clock form a batch. Whether a batch conflicts with the unordered accesses is a
-// function of the two sums, so it is computed once: by comparing the pairs. Where that gets costly,
-// the batch is compared with the union of the unordered accesses, or with PageHistories.
+// function of the two sums, so it is computed once: by comparing the pairs, or each unordered item
+// with the batch's union. Where that gets costly, the batch is compared with the union of the
+// unordered accesses, or with PageHistories.
 #pragma once
 
 #include <functional>
 
+#include "runtime/host/detect/conflicting_bytes.h"
 #include "runtime/host/detect/page_histories.h"
 #include "runtime/host/detect/word_access.h"
 #include "runtime/host/shadow/segment_accesses.h"
-#include "runtime/host/shadow/sparse_byte_set.h"
 #include "runtime/host/support/result_table.h"
 
 namespace heddle::runtime {
@@ -79,6 +80,10 @@ class AccessLog {
     IndividualAccesses get_individual_accesses() const;
     const BulkAccesses& get_bulk_accesses() const;
     void for_each_part(auto visit) const;
+    void add_to_union(ConflictingBytes& bytes) const;
+    bool conflicts_with(const ConflictingBytes& bytes) const;
+    // Fetches the header, the lists or the masks of a segment. Each stage reads the previous one.
+    void prefetch_stage(int stage) const;
   };
 
   struct ThreadLog {
@@ -124,10 +129,10 @@ class AccessLog {
     ContentHash key;  // With the closed batch.
   };
 
-  struct Comparison {
-    std::span<const Item> batch;
-    AccessSignature conflicts;  // Of all those items.
-    uint64_t max_cost;
+  // A Range that is not known to pass, with the end of its part of `candidates_`.
+  struct Block {
+    Range range;
+    size_t candidate_end;
   };
 
   // The unordered accesses of the last batch that was not known to pass.
@@ -146,10 +151,12 @@ class AccessLog {
   // Returns false if the batch may conflict, or if no union is worth its cost.
   bool passes_union(std::span<const Item> batch);
   bool build_union();
-  bool conflicts_with_union(const PageAccess& access) const;
   // These two return false if the comparisons have become more costly than the use of histories_.
   bool compare_with_ranges(std::span<const Item> batch);
-  bool compare_with_range(const Comparison& comparison, const Range& range);
+  bool compare_with_candidates(std::span<const Item> batch, uint64_t max_cost);
+  void collect_candidates(std::span<const Item> batch);
+  bool has_passed(const Range& range);
+  void note_passed_range(const Range& range);
   Range make_range(const Item* items, uint32_t begin, uint32_t end) const;
   void divide_range(const Range& range);
   void compare_items(const Item& item, const Item& earlier);
@@ -173,9 +180,11 @@ class AccessLog {
   bool has_unordered_sum_ = false;
   // During compare_with_ranges.
   std::vector<Range> ranges_;
-  std::vector<Range> blocks_;
+  std::vector<Block> blocks_;
+  std::vector<const Item*> candidates_;  // Those whose signatures conflict with the batch.
+  ConflictingBytes batch_union_;
   UnorderedAccesses unordered_{};
-  std::array<SparseByteSet, 4> unions_;  // By kind, from kRead to kAtomicWrite.
+  ConflictingBytes unordered_union_;
   uint64_t comparison_cost_ = 0;  // As a weight, since the last rollback or update_histories.
   uint64_t excused_count_ = 0;    // As in PageHistories.
   ResultTable passed_checks_;     // By the hashes of both sides.
