@@ -45,6 +45,9 @@ struct ThreadSet {
     return count;
   }
 
+  // As size() == 1, but cheaper for most other sets.
+  bool has_one_member() const { return (words[0] & (words[0] - 1)) == 0 && size() == 1; }
+
   // Returns the lowest member that is at least `minimum`, or kEnd.
   ThreadId find_first(ThreadId minimum = 0) const {
     for (; minimum < kEnd; minimum = (minimum | 63) + 1) {

@@ -145,11 +145,10 @@ void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, Addr
   if (WordAccess::can_represent(range) && monitor_ == nullptr && !processes_.is_child_selected())
       [[likely]] {
     const WordAccess word_access(kind, range);
-    const PageAccess access = word_access.to_page_access();
-    memory_.note_checked_access(access);
+    memory_.note_checked_word(word_access);
     if (!memory_.is_predicted()) filter_.add_access(accessor, word_access);
     if (const auto owner = find_other_owner(thread, range.begin))
-      filter_stack_access(*owner, access);
+      filter_stack_access(*owner, word_access.to_page_access());
     if (!filter_.get_suspects().empty()) collect_suspects();
   } else {
     filter_lines(accessor, kind, range);

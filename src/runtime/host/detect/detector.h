@@ -65,8 +65,8 @@ class Detector {
                    const SegmentAccesses* memoized_accesses,
                    std::span<const WatchedAccess> watched_accesses);
   // An access of the running segment that may touch a watched page.
-  void add_watched_access(const Accessor& accessor, AccessKind kind, AddressRange range,
-                          const Context& context);
+  [[gnu::noinline]] void add_watched_access(const Accessor& accessor, AccessKind kind,
+                                            AddressRange range, const Context& context);
 
   // Accesses that the host makes for a request at `context`.
   void add_atomic_access(const Accessor& accessor, AccessKind kind, AddressRange range,
@@ -149,14 +149,16 @@ class Detector {
   void update_frames(ThreadId thread, const Context& context);
   void check_lifetime_end(ThreadId owner, const ThreadArea& area, AddressRange range,
                           const Context& context);
-  void collect_suspects();
+  [[gnu::noinline]] void collect_suspects();
   // As find_other_owner, among the threads of the selected process.
   std::optional<ThreadId> find_stack_owner(ThreadId accessor, uint64_t address) const;
   void set_pages_freed(PageRange pages, bool is_freed);
   // Stops a debugger at `context` if `add_findings` adds one.
   void report_findings(const Context& context, auto add_findings);
-  void report_access(const Accessor& accessor, const WatchedAccess& watched_access);
-  void filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
+  [[gnu::noinline]] void report_access(const Accessor& accessor,
+                                       const WatchedAccess& watched_access);
+  [[gnu::noinline]] void filter_accesses(const Accessor& accessor,
+                                         std::span<const PageAccess> accesses);
   void filter_lines(const Accessor& accessor, AccessKind kind, AddressRange range);
   void check_access_below_stack_pointer(ThreadId thread, AccessKind kind, AddressRange range,
                                         const Context& context);
@@ -164,7 +166,7 @@ class Detector {
   void filter_stack_accesses(ThreadId thread, std::span<const PageAccess> accesses);
   void filter_memoized_stack_accesses(ThreadId thread, const SegmentAccesses& accesses,
                                       bool ignores_reads);
-  void filter_stack_access(ThreadId owner, const PageAccess& access);
+  [[gnu::noinline]] void filter_stack_access(ThreadId owner, const PageAccess& access);
   AddressRange find_dead_range(ThreadId owner, const Context* context) const;
   bool is_dead_address(ThreadId owner, uint64_t address);
 

@@ -26,8 +26,8 @@ class FreedMemory {
   // These two apply the allocations and frees, and append each other access to a freed byte to
   // `suspects`. For the second, `accesses` must outlive the schedule, and the undo log must be
   // logging.
-  void add_accesses(std::span<const PageAccess> accesses);
-  void add_segment(const SegmentAccesses& accesses);
+  [[gnu::noinline]] void add_accesses(std::span<const PageAccess> accesses);
+  [[gnu::noinline]] void add_segment(const SegmentAccesses& accesses);
   // These two are for accesses that are known to touch no freed bytes other than those of
   // set_pages_freed. `access` has one page. The allocations and frees are applied only if a later
   // call needs them.
@@ -120,8 +120,8 @@ class FreedMemory {
   void log_events(const RegionEvents& events);
   void check_access(const PageAccess& access);
   void check_region(const RegionAccesses& accesses);
-  void check_freed_pages(const PageAccess& access);
-  void check_freed_pages(const SegmentAccesses& accesses);
+  [[gnu::noinline]] void check_freed_pages(const PageAccess& access);
+  [[gnu::noinline]] void check_freed_pages(const SegmentAccesses& accesses);
   PageRecord& update_page(RegionRecord& region, uint64_t page);
 
   UndoLog& undo_log_;

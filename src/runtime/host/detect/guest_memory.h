@@ -4,7 +4,7 @@
 #include <span>
 
 #include "runtime/abi/transitions.h"
-#include "runtime/host/shadow/access_set.h"
+#include "runtime/host/detect/word_access.h"
 
 namespace heddle::runtime {
 
@@ -42,6 +42,7 @@ class GuestMemory {
 
   // The race filter checks `access`, which is not one of a segment.
   virtual void note_checked_access(const PageAccess& /*access*/) {}
+  virtual void note_checked_word(WordAccess /*access*/) {}
 
   // These two return true if an earlier schedule shows that the last segment, or `access`, touches
   // no freed byte that needs a report. Otherwise the caller must check that.

@@ -23,8 +23,9 @@ class RaceFilter {
   void enable_memoization(GuestMemory& memory, AccessLog::SuspectPredicate is_ignored);
 
   // The masks must outlive the schedule.
-  void add_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
-  void add_access(const Accessor& accessor, WordAccess access);
+  [[gnu::noinline]] void add_accesses(const Accessor& accessor,
+                                      std::span<const PageAccess> accesses);
+  [[gnu::flatten, gnu::noinline]] void add_access(const Accessor& accessor, WordAccess access);
   // Has the effect of add_accesses, for the segment that has just run. It requires
   // enable_memoization and an undo log that is logging. `accesses` must outlive the schedule.
   void add_segment(const Accessor& accessor, const SegmentAccesses& accesses,

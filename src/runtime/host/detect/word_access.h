@@ -10,8 +10,6 @@ namespace heddle::runtime {
 
 class WordAccess {
  public:
-  static constexpr int kBitCount = 54;
-
   static bool can_represent(AddressRange range) {
     return range.size() - 1 < kMaxSize && range.begin % kLineSize + range.size() <= kLineSize &&
            range.begin >> kAddressBitCount == 0;
@@ -23,11 +21,17 @@ class WordAccess {
               static_cast<uint64_t>(kind)) {}
   explicit WordAccess(uint64_t bits) : bits_(bits) {}
 
+  // The result is below 2^54.
   uint64_t get_bits() const { return bits_; }
-  PageAccess to_page_access() const {
+  AccessKind get_kind() const { return static_cast<AccessKind>(bits_ % kKindCount); }
+  AddressRange get_range() const {
     const uint64_t address = bits_ / kKindCount / kMaxSize;
+    return {address, address + bits_ / kKindCount % kMaxSize + 1};
+  }
+  PageAccess to_page_access() const {
+    const uint64_t address = get_range().begin;
     return {address / kPageSize,
-            static_cast<AccessKind>(bits_ % kKindCount),
+            get_kind(),
             {get_line_bit(address), &kMasks[bits_ / kKindCount % kMasks.size()]}};
   }
 

@@ -77,7 +77,8 @@ Store* create_store(const Operation& operation, Store& older, const AtomicValue&
   return store;
 }
 
-Store* create_initial_store(SyncState& sync, const auto& cells, const AtomicValue& value) {
+[[gnu::noinline]] Store* create_initial_store(SyncState& sync, const auto& cells,
+                                              const AtomicValue& value) {
   Store* store = sync.undo_log.allocate<Store>();
   *store = {.value = value,
             .sequence_head = store,
@@ -133,8 +134,9 @@ void note_observed_store(const Operation& operation, uint32_t store_step, bool i
   if (is_write) stores->add_store(last, operation.thread, sync.deviations.get_step());
 }
 
-AtomicResult execute_at_older_position(Operation& operation, const AtomicOperands& operands,
-                                       OlderPosition position) {
+[[gnu::noinline]] AtomicResult execute_at_older_position(Operation& operation,
+                                                         const AtomicOperands& operands,
+                                                         OlderPosition position) {
   const RequestHeader& header = operation.request.header;
   Store& older = *position.successor->older;
   if (!position.is_write) {
@@ -175,7 +177,7 @@ Word write_newest_store(Operation& operation, const auto& cells, const AtomicOpe
                                   sync.deviations.get_step());
   Store* store = nullptr;
   // A store of the only unfinished thread happens before all later operations.
-  if (sync.has_weak_memory() && sync.unfinished_threads.size() > 1) {
+  if (sync.has_weak_memory() && !sync.unfinished_threads.has_one_member()) {
     if (newest == nullptr) newest = create_initial_store(sync, cells, operands.current);
     store = create_store(operation, *newest, value);
   }
@@ -214,7 +216,7 @@ AtomicResult execute_at_newest_position(Operation& operation, const auto& cells,
   return result;
 }
 
-void apply_kernel_stores(const Operation& operation, const auto& cells) {
+[[gnu::noinline]] void apply_kernel_stores(const Operation& operation, const auto& cells) {
   uint64_t address = operation.request.object;
   for (SyncObject* cell : cells) {
     operation.sync.kernel_stores.move_clocks({address, address + cell->cell.size}, cell->clock);
@@ -240,6 +242,14 @@ AtomicResult execute_on_cells(Operation& operation, const auto& cells,
   return execute_at_newest_position(operation, cells, operands, newest);
 }
 
+[[gnu::noinline]] AtomicResult execute_on_several_cells(Operation& operation,
+                                                        const AtomicOperands& operands) {
+  const Request& request = operation.request;
+  CellBuffer buffer;
+  const AddressRange range{request.object, request.object + request.header.size};
+  return execute_on_cells(operation, list_atomic_cells(operation.sync, range, buffer), operands);
+}
+
 void add_fence_to_total_order(SyncState& sync, ThreadId thread) {
   if (sync.has_weak_memory() && sync.thread_count > 1) {
     sync.visibility.add_fence(thread, sync.deviations.get_step());
@@ -259,7 +269,7 @@ void apply_instruction_barrier(const Operation& operation) {
   sync.visibility.note_x86_barrier(operation.thread, sync.deviations.get_step());
 }
 
-void displace_value(const Operation& operation, Word stale_value) {
+[[gnu::noinline]] void displace_value(const Operation& operation, Word stale_value) {
   WordWrite write{.value = operation.state,
                   .address = operation.request.object,
                   .size = operation.request.header.size};
@@ -268,7 +278,7 @@ void displace_value(const Operation& operation, Word stale_value) {
   operation.sync.machine.write_word(write);
 }
 
-Word execute_atomic(Operation& operation) {
+[[gnu::flatten]] Word execute_atomic(Operation& operation) {
   const Request& request = operation.request;
   const RequestHeader& header = request.header;
   if ((header.atomic_flags & kLargeObjectFlag) != 0) return execute_large_atomic(operation);
@@ -294,9 +304,7 @@ AtomicResult execute_atomic_access(Operation& operation, const AtomicOperands& o
   if (cell.size == request.header.size && cell.max_access_size >= cell.size) [[likely]] {
     return execute_on_cells(operation, std::array{&operation.object}, operands);
   }
-  CellBuffer buffer;
-  const AddressRange range{request.object, request.object + request.header.size};
-  return execute_on_cells(operation, list_atomic_cells(operation.sync, range, buffer), operands);
+  return execute_on_several_cells(operation, operands);
 }
 
 NewestAtomicResult compute_newest_result(const Request& request, uint64_t state) {

@@ -51,7 +51,7 @@ inline __int128 to_signed_rank(Word state, uint32_t size) {
 bool may_change_object(SyncState& sync, const Request& request);
 
 // For a request with kLargeObjectFlag. Returns the reply.
-Word execute_large_atomic(Operation& operation);
+[[gnu::noinline]] Word execute_large_atomic(Operation& operation);
 
 // `order` is a std::memory_order.
 void execute_fence(SyncState& sync, ThreadId thread, int order);
@@ -60,7 +60,7 @@ void execute_fence(SyncState& sync, ThreadId thread, int order);
 void execute_process_fence(SyncState& sync, ThreadId thread);
 
 // A seq_cst fence that neither acquires nor releases, as in the kernel's futex code.
-void add_visibility_fence(SyncState& sync, ThreadId thread);
+[[gnu::noinline]] void add_visibility_fence(SyncState& sync, ThreadId thread);
 
 // An instruction of inline assembly loads from memory after its step, so a stale value stays there
 // for one segment. Call this after each segment.

@@ -20,7 +20,7 @@ class DeviationOffers {
  public:
   // Offers the deviations of `kind` with the indexes below `count`, and returns the index taken.
   // Only a step's first offer of each kind and index counts.
-  std::optional<uint32_t> offer(ChoiceKind kind, uint32_t count = 1);
+  [[gnu::noinline]] std::optional<uint32_t> offer(ChoiceKind kind, uint32_t count = 1);
   std::optional<uint32_t> offer(ChoiceKind kind, const ThreadSet& indexes);
   // As `offer`, for any `count`, and returns a number below it. If the indexes do not suffice, the
   // last one stands for `count` - 1, and further entries select one of the omitted numbers instead.

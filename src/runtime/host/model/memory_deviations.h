@@ -13,7 +13,7 @@ struct OlderPosition {
 
 // Returns the position that the schedule chooses, if any. `newest` is the last store of the
 // operation's object, and `expected` is the operand of a compare-exchange.
-std::optional<OlderPosition> offer_older_positions(const Operation& operation, Store& newest,
-                                                   Word expected);
+[[gnu::noinline]] std::optional<OlderPosition> offer_older_positions(const Operation& operation,
+                                                                     Store& newest, Word expected);
 
 }  // namespace heddle::runtime

@@ -11,7 +11,7 @@ namespace heddle::runtime {
 // Merges the histories of the `cells` that start at `address` and hold `value`, in the order of
 // execution. Returns the newest store of the result, or null if no cell has a history. Each store
 // is a copy that counts as a read-modify-write, since it may keep some bytes of its predecessor.
-Store* merge_cell_histories(SyncState& sync, std::span<SyncObject* const> cells, uint64_t address,
-                            Word value);
+[[gnu::noinline]] Store* merge_cell_histories(SyncState& sync, std::span<SyncObject* const> cells,
+                                              uint64_t address, Word value);
 
 }  // namespace heddle::runtime

@@ -125,9 +125,9 @@ class StoreVisibility {
   void raise_position(uint64_t& position, uint64_t minimum) {
     if (position < minimum) undo_log_.modify(position) = minimum;
   }
-  void order_fences_before(ThreadId thread, uint32_t step);
+  [[gnu::noinline]] void order_fences_before(ThreadId thread, uint32_t step);
   void append_to_total_order(ThreadId thread, Fence& fence, uint32_t step);
-  void note_forwarded_read(Store& store);
+  [[gnu::noinline]] void note_forwarded_read(Store& store);
   void add_pending_store(Store*& list, Store& store);
   // Marks the stores of `list` as sequenced, and empties it.
   void mark_pending_stores(Store*& list);

@@ -58,7 +58,10 @@ void StreamCalls::remove_private_switch_points(std::vector<SwitchPointSpan>& spa
   }
   if (steps.empty()) return;
   std::ranges::reverse(steps);
-  for (SwitchPointSpan span : std::exchange(spans, {})) {
+  const std::vector<SwitchPointSpan> all_spans = std::exchange(spans, {});
+  spans.reserve(all_spans.size() + steps.size());
+  auto next_step = steps.begin();
+  for (SwitchPointSpan span : all_spans) {
     const uint32_t end = span.first_step + span.step_count;
     const auto keep_steps_before = [&](uint32_t step) {
       span.step_count = step - span.first_step;
@@ -66,8 +69,10 @@ void StreamCalls::remove_private_switch_points(std::vector<SwitchPointSpan>& spa
       span.first_step = step + 1;
     };
     if (span.is_preemption && span.kind <= ChoiceKind::kStall) {
-      std::for_each(std::ranges::lower_bound(steps, span.first_step),
-                    std::ranges::lower_bound(steps, end), keep_steps_before);
+      // These spans ascend.
+      while (next_step != steps.end() && *next_step < span.first_step) ++next_step;
+      for (auto step = next_step; step != steps.end() && *step < end; ++step)
+        keep_steps_before(*step);
     }
     keep_steps_before(end);
   }

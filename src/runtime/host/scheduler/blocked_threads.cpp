@@ -41,13 +41,16 @@ void BlockedThreads::cancel_operation(ThreadId thread) {
 void BlockedThreads::finish_step(ThreadId thread) {
   if (is_resuming(thread)) update_wakeup(thread);
   evaluate_thread(thread);
+  if (sync_.woken_threads != known_woken_ || !invalid_.empty()) update_other_threads();
+}
+
+void BlockedThreads::update_other_threads() {
   if (sync_.woken_threads != known_woken_) {
     const ThreadSet newly_woken = sync_.woken_threads - known_woken_;
     for (ThreadId woken : newly_woken) update_wakeup(woken);
     invalidate_threads(newly_woken);
     sync_.undo_log.modify(known_woken_) = sync_.woken_threads;
   }
-  if (invalid_.empty()) return;
   for (ThreadId other : invalid_) evaluate_thread(other);
   invalid_ = {};
 }

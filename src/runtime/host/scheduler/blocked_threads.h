@@ -29,7 +29,7 @@ class BlockedThreads {
   const ThreadSet& get_threads() const { return blocked_; }
 
   // Evaluates the operation at which `thread` is suspended.
-  bool is_ready(ThreadId thread) const;
+  [[gnu::noinline]] bool is_ready(ThreadId thread) const;
 
   // Returns false, and blocks `next_thread`, if a plain write has made its operation block.
   bool switch_threads(ThreadId previous_thread, ThreadId next_thread);
@@ -57,8 +57,10 @@ class BlockedThreads {
   bool may_block(ThreadId thread) const;
   // Returns the object whose state decides whether `thread` is ready, or null.
   SyncObject* find_awaited_object(ThreadId thread) const;
-  void update_dependents(OperationKind kind, const SyncObject& object, Word state, bool is_changed);
+  [[gnu::noinline]] void update_dependents(OperationKind kind, const SyncObject& object, Word state,
+                                           bool is_changed);
   void evaluate_thread(ThreadId thread);
+  [[gnu::noinline]] void update_other_threads();
 
   SyncState& sync_;
   const SuspendedThreads& threads_;

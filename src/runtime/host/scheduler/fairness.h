@@ -35,7 +35,7 @@ class Fairness {
     return has_pending_yield() || sets_.with_lower_priority.contains(thread);
   }
   // Whether the next call of select_schedulable with `enabled` leaves out `thread`.
-  bool will_be_excluded(ThreadId thread, const ThreadSet& enabled) const;
+  [[gnu::noinline]] bool will_be_excluded(ThreadId thread, const ThreadSet& enabled) const;
   // Cancels the effect of the thread's yields.
   void restore_priority(ThreadId thread);
 

@@ -31,7 +31,7 @@ class LoopPolicy {
   // As SpinDetector::advance_obstructing_threads.
   bool advance_spinning_threads(bool is_limited);
   // The waits of `waiters` are about to end. Returns whether that has enabled a spinning thread.
-  bool resume_loops_before_relock(const ThreadSet& waiters);
+  [[gnu::noinline]] bool resume_loops_before_relock(const ThreadSet& waiters);
   // Returns the enabled threads that fair scheduling and the starvation check allow.
   ThreadSet select_fair_threads();
   // For the same thread and enabled threads as at the last step: whether these rules exclude the
@@ -53,7 +53,7 @@ class LoopPolicy {
   // `thread` runs the step and did not run the previous one.
   void note_thread_switch(ThreadId thread, bool is_preemption);
   // Keeps the site of the step, so that restrict_switch_points can tell whether it is repeated.
-  void record_step_site(ThreadId thread);
+  [[gnu::noinline]] void record_step_site(ThreadId thread);
   // `operation` has changed its object.
   void note_change(const Operation& operation);
   // Returns whether the running thread has proved to poll without end.
@@ -70,16 +70,16 @@ class LoopPolicy {
   // These apply to the running thread.
 
   // The program yields, sleeps, times out or polls the clock.
-  void note_yield(Fairness::Yield kind);
-  void offer_ineffective_loop(LoopId loop, bool includes_sleeps);
+  [[gnu::noinline]] void note_yield(Fairness::Yield kind);
+  [[gnu::noinline]] void offer_ineffective_loop(LoopId loop, bool includes_sleeps);
   // Returns whether a slice extension keeps `thread` running.
-  bool postpone_interruption(ThreadId thread);
+  [[gnu::noinline]] bool postpone_interruption(ThreadId thread);
   // Returns the call stack of the current operation, which is the cause of later exclusions.
-  LoopId locate_loop();
+  [[gnu::noinline]] LoopId locate_loop();
 
   // A heuristic has interrupted a loop that may be finite, or denied it a deviation, so "complete"
   // must name max_loop_iterations. Without `loop`, note_excluded_threads finds the loop.
-  void record_removed_choice(std::optional<LoopId> loop = std::nullopt);
+  [[gnu::noinline]] void record_removed_choice(std::optional<LoopId> loop = std::nullopt);
   // `threads` could run, but have lost priority. The report lists their loops.
   void note_excluded_threads(const ThreadSet& threads) {
     if (!state_.has_passed_switch_steps()) restricted_loops_.note_excluded_threads(threads);
@@ -99,8 +99,8 @@ class LoopPolicy {
   IneffectiveYields& get_ineffective_yields() { return ineffective_yields_; }
 
  private:
-  void force_yield(Fairness::Yield kind);
-  void limit_waiting_loop();
+  [[gnu::noinline]] void force_yield(Fairness::Yield kind);
+  [[gnu::noinline]] void limit_waiting_loop();
 
   ScheduleState& state_;
   UndoLog& undo_log_ = state_.undo_log;

@@ -15,7 +15,7 @@ class OperationExecutor {
   // It may end the schedule.
   Word execute_operation(ThreadId thread, runtime_api::Step* step);
   // Executes a step in which a signal or futex wake chooses `waiter`.
-  void choose_waiter(ThreadId waiter);
+  [[gnu::noinline]] void choose_waiter(ThreadId waiter);
 
   // Of the last step on a 16-byte object, without its step_index.
   const runtime_api::HighWords& get_high_words() const { return high_words_; }
@@ -23,11 +23,11 @@ class OperationExecutor {
   uint64_t get_spurious_wakeup_count() const { return spurious_wakeup_count_; }
 
  private:
-  void end_process(ThreadId thread);
-  Word interrupt_wait(Operation& operation);
+  [[gnu::noinline]] void end_process(ThreadId thread);
+  [[gnu::noinline]] Word interrupt_wait(Operation& operation);
   void check_access(const Operation& operation, Word old_state, uint32_t time,
                     const VectorClock& clock);
-  void add_thread(ThreadId parent, ThreadId child);
+  [[gnu::noinline]] void add_thread(ThreadId parent, ThreadId child);
 
   ScheduleState& state_;
   LoopPolicy& loops_;

@@ -58,12 +58,12 @@ class PollingLoops {
   // While this holds, each step must be passed to note_step, after the calls above.
   bool is_repeating() const { return loops_[0].is_repeating || loops_[1].is_repeating; }
   // The thread must yield unless the result is kRunning.
-  Verdict note_step(const Step& step);
+  [[gnu::noinline]] Verdict note_step(const Step& step);
 
   // While this holds, each segment must be passed to note_segment.
   bool is_repeating_without_progress() const { return loops_[0].is_repeating; }
   // Returns whether the segment is a part of a scan.
-  bool note_segment(const SegmentResult& segment);
+  [[gnu::noinline]] bool note_segment(const SegmentResult& segment);
 
   // Estimates how many steps from `step` on can poll the object with `use_counts` without a verdict
   // or a call of the LoopLocator.
@@ -128,7 +128,7 @@ class PollingLoops {
   bool record_segment_key(uint64_t key);
   bool can_extend(const Loop& loop, const Step& step) const;
   StepRange find_excluded_idle_steps(bool precedes_wait) const;
-  void close_idle_steps(bool precedes_wait);
+  [[gnu::noinline]] void close_idle_steps(bool precedes_wait);
 
   UndoLog& undo_log_;
   const uint32_t max_steps_;

@@ -76,21 +76,22 @@ struct ScheduleState {
   bool has_passed_switch_steps() const { return progress.step_count > switch_step_limit; }
   bool is_timer_thread_running() const { return get_running_thread() == sync.timer_thread; }
   Detector::Accessor get_accessor(ThreadId thread) const {
-    return {thread, sync.happens_before.get_time(thread), sync.unfinished_threads.size() == 1};
+    return {thread, sync.happens_before.get_time(thread), sync.unfinished_threads.has_one_member()};
   }
 
   // Recomputes `enabled` and `waiting`.
   void update_candidates();
   // Ends the schedule as if `thread` had made `request`.
-  void end_schedule(ThreadId thread, const Request& request);
+  [[gnu::noinline]] void end_schedule(ThreadId thread, const Request& request);
   // Returns the index in `call_stacks` of the running thread's stack at `context`.
   uint32_t intern_call_stack(const Context& context) {
     return stacks.find_stack_index(get_running_thread(), context);
   }
   // As DeviationOffers::append_offer, under the rule of FirstCalls, for the running thread's call
   // at `context`. Before step 0, and in a test framework's start and end, it offers nothing.
-  std::optional<uint32_t> offer_at_first_call(ChoiceKind kind, const Context& context,
-                                              uint32_t count = 1);
+  [[gnu::noinline]] std::optional<uint32_t> offer_at_first_call(ChoiceKind kind,
+                                                                const Context& context,
+                                                                uint32_t count = 1);
 
   const ScheduleSettings settings;
   const StepLimits limits;

@@ -33,7 +33,9 @@ void Scheduler::resume_after_rollback() {
 
 runtime_api::Step Scheduler::execute_step(ThreadId thread) {
   fusion_.leave_loop();
-  return execute_single_step(thread);
+  runtime_api::Step step;
+  execute_single_step(thread, step);
+  return step;
 }
 
 void Scheduler::execute_default_steps(uint32_t step_limit) {
@@ -44,7 +46,8 @@ void Scheduler::execute_default_steps(uint32_t step_limit) {
     if (fusion_.begin_step(thread, max_count)) return execute_fused_steps();
     if (state_.ending) return;
   }
-  execute_single_step(thread);
+  runtime_api::Step step;
+  execute_single_step(thread, step);
   if (is_fusion_enabled_) fusion_.end_step(thread, runner_.get_only_segment());
 }
 
@@ -64,9 +67,10 @@ void Scheduler::execute_fused_steps() {
   }
 }
 
-runtime_api::Step Scheduler::execute_single_step(ThreadId thread) {
+void Scheduler::execute_single_step(ThreadId thread, runtime_api::Step& step) {
   ScheduleProgress& progress = state_.progress;
-  runtime_api::Step step{.enabled = options_.enabled, .thread = thread};
+  step.enabled = options_.enabled;
+  step.thread = thread;
   const bool is_stall = state_.sync.deviations.is_taken(ChoiceKind::kStall);
   step.is_forced = thread != options_.default_thread && !is_stall;
   step.is_preemption = step.is_forced && options_.is_preemptive;
@@ -110,7 +114,6 @@ runtime_api::Step Scheduler::execute_single_step(ThreadId thread) {
   progress.preemption_count += deviations.size();
   progress.steps_fingerprint.append_step(hash_step(step) + high_words_hash +
                                          hash_deviations(deviations));
-  return step;
 }
 
 void Scheduler::count_step(const runtime_api::Step& step) {

@@ -57,7 +57,7 @@ class Scheduler {
   void start_main(const Context& context);
 
   // Call these two alternately, until prepare_step returns null.
-  const StepOptions* prepare_step();
+  [[gnu::flatten]] const StepOptions* prepare_step();
   runtime_api::Step execute_step(ThreadId thread);
   // As execute_step for the default thread, if the steps below `step_limit` have no prefix entry
   // and need no description. It may execute further steps that have the same options.
@@ -124,7 +124,7 @@ class Scheduler {
 
  private:
   // In scheduler_choices.cpp.
-  const StepOptions* choose_options();
+  [[gnu::noinline]] const StepOptions* choose_options();
   bool is_choice_unchanged();
   uint32_t count_steps_with_same_choice() const;
   uint32_t count_steps_below_limits() const;
@@ -134,10 +134,13 @@ class Scheduler {
   bool enable_some_thread();
   ThreadSet list_spurious_wakeups() const;
 
-  runtime_api::Step execute_single_step(ThreadId thread);
-  void execute_fused_steps();
+  // The usual step passes through some twenty small functions, whose calls cost as much as their
+  // work. So all are inlined here, apart from those that are declared `noinline`.
+  [[gnu::flatten, gnu::noinline]] void execute_single_step(ThreadId thread,
+                                                           runtime_api::Step& step);
+  [[gnu::noinline]] void execute_fused_steps();
   void count_step(const runtime_api::Step& step);
-  bool switch_threads(ThreadId thread, bool is_preemption);
+  [[gnu::noinline]] bool switch_threads(ThreadId thread, bool is_preemption);
 
   ScheduleState state_;
   LoopPolicy loops_{state_};

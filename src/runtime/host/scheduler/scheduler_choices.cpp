@@ -6,18 +6,19 @@
 namespace heddle::runtime {
 
 const StepOptions* Scheduler::prepare_step() {
-  const StepOptions* options = choose_options();
-  if (options == nullptr) fusion_.end_schedule();
-  return options;
+  if (!state_.ending) [[likely]] {
+    state_.undo_log.modify(state_.progress);
+    if (!state_.undo_log.is_logging())
+      unlogged_sequential_step_count_ = state_.progress.sequential_step_count;
+    if (is_choice_unchanged()) [[likely]]
+      return &options_;
+    if (const StepOptions* options = choose_options()) return options;
+  }
+  fusion_.end_schedule();
+  return nullptr;
 }
 
 const StepOptions* Scheduler::choose_options() {
-  if (state_.ending) return nullptr;
-  state_.undo_log.modify(state_.progress);
-  if (!state_.undo_log.is_logging())
-    unlogged_sequential_step_count_ = state_.progress.sequential_step_count;
-  if (is_choice_unchanged()) [[likely]]
-    return &options_;
   is_choice_repeatable_ = false;
   if (const std::optional<Ending> ending = check_step_limits()) {
     state_.ending = ending;

@@ -17,7 +17,7 @@ class ServiceExecutor {
       : state_(state), loops_(loops), time_(time) {}
 
   // Returns the reply to the request of the running `thread`, or nothing if it does not continue.
-  std::optional<Word> execute_service(ThreadId thread);
+  [[gnu::noinline]] std::optional<Word> execute_service(ThreadId thread);
 
   const ThrowSites& get_throw_sites() const { return throw_sites_; }
   const AbsentPaths& get_absent_paths() const { return absent_paths_; }

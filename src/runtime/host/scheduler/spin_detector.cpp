@@ -265,10 +265,19 @@ void SpinDetector::for_each_match(ThreadId thread, auto matches, auto visit) con
   for (uint32_t end = history.end; end > history.begin;) {
     const uint32_t begin = (end - 1) / kTagBlockSize * kTagBlockSize;
     const TagBlock& tags = visits_[thread].tags[begin % kVisitCapacity / kTagBlockSize];
+    const auto match_lanes = [&](uint32_t index) {
+      return __m256i(matches(*reinterpret_cast<const TagVector*>(&tags[index])));
+    };
+    __m256i any_lanes{};
+    for (uint32_t index = 0; index < kTagBlockSize; index += kLaneCount)
+      any_lanes |= match_lanes(index);
+    if (_mm256_testz_si256(any_lanes, any_lanes) != 0) {
+      end = begin;
+      continue;
+    }
     uint64_t mask = 0;
     for (uint32_t index = 0; index < kTagBlockSize; index += kLaneCount) {
-      const auto lanes = matches(*reinterpret_cast<const TagVector*>(&tags[index]));
-      mask |= static_cast<uint64_t>(_mm256_movemask_ps(reinterpret_cast<__m256>(lanes))) << index;
+      mask |= static_cast<uint64_t>(_mm256_movemask_ps(__m256(match_lanes(index)))) << index;
     }
     for (mask &= (uint64_t{1} << (end - begin)) - 1; mask != 0; mask -= std::bit_floor(mask)) {
       const uint32_t number = begin + std::bit_width(mask) - 1;
@@ -282,7 +291,7 @@ bool SpinDetector::has_equal_registers(ThreadId thread, const Visit& visit) cons
   const uint32_t register_tag = make_visit_tag(visit.hash, 0);
   bool is_found = false;
   for_each_match(
-      thread, [=](auto tags) { return (tags ^ register_tag) >> kStackTagBits == 0; },
+      thread, [=](auto tags) { return tags >> kStackTagBits == register_tag >> kStackTagBits; },
       [&](uint32_t number) { return is_found = get_visit(thread, number).hash == visit.hash; });
   return is_found;
 }

@@ -78,15 +78,15 @@ class SpinDetector {
     }
   }
   // `thread` has changed the bytes of `range`, which other atomic objects may include.
-  void note_overlapping_change(ThreadId thread, AddressRange range);
+  [[gnu::noinline]] void note_overlapping_change(ThreadId thread, AddressRange range);
   // A system call of `thread` changes the bytes of `range`, which may be large.
   void note_kernel_write(ThreadId thread, AddressRange range);
   // A thread has ended, which releases its robust mutexes without changing their states.
   void note_thread_end();
   // A thread has started to wait at `address`, so a signal or futex wake there has an effect.
-  void note_new_waiter(uint64_t address);
+  [[gnu::noinline]] void note_new_waiter(uint64_t address);
   // Grants an iteration to the disabled loops whose accesses conflict with `request`.
-  void resume_conflicting_loops(const Request& request);
+  [[gnu::noinline]] void resume_conflicting_loops(const Request& request);
   // `thread` has done something that an iteration of a spin cannot do.
   void note_side_effect(ThreadId thread) {
     VisitNumbers& numbers = histories_[thread];
@@ -95,7 +95,7 @@ class SpinDetector {
   // As above, and it may end loops that poll plain memory.
   void note_shared_write(ThreadId thread);
   // The next iteration of `thread` may differ although none of its objects has changed.
-  void interrupt_spin(ThreadId thread);
+  [[gnu::noinline]] void interrupt_spin(ThreadId thread);
 
   // Enables, for one step, the spinning threads whose loop changes an object that another thread
   // has read since, or for whose address `is_awaited` holds. If `is_limited`, a thread that has
@@ -106,7 +106,7 @@ class SpinDetector {
   bool start_confirmation();
 
   // The spinning threads that changes have enabled very often, each time too briefly to proceed.
-  ThreadSet list_starved_threads() const;
+  [[gnu::noinline]] ThreadSet list_starved_threads() const;
 
   // A granted iteration is deferred if time has passed while `thread` was disabled. Returns its
   // remaining steps, or 0.
@@ -217,25 +217,26 @@ class SpinDetector {
   // These two are for the pending `visit`.
   void hash_stack_top(ThreadId thread, const Context& context, Visit& visit);
   bool has_equal_registers(ThreadId thread, const Visit& visit) const;
-  Verdict search_visits(ThreadId thread, const Context& context);
+  [[gnu::noinline]] Verdict search_visits(ThreadId thread, const Context& context);
   // Calls `visit` with the number of each earlier visit whose tag `matches`, the latest first,
   // until that returns true.
   void for_each_match(ThreadId thread, auto matches, auto visit) const;
   // Whether `address` names the same byte for `thread` as in the selected process.
   bool is_same_object(ThreadId thread, uint64_t address) const;
   bool has_other_value(const Visit& visit) const;
-  Verdict check_loop(ThreadId thread, uint32_t loop_begin);
+  [[gnu::noinline]] Verdict check_loop(ThreadId thread, uint32_t loop_begin);
   // Returns false if the loop must continue to its sleep, or to an update of its counter.
-  bool disable_thread(ThreadId thread, const Request& request);
+  [[gnu::noinline]] bool disable_thread(ThreadId thread, const Request& request);
   // Returns false if the loop has a counter, and its pending operation is not the chosen update.
   bool stops_at_counter(ThreadId thread);
   // Returns the lowest address that the loop changes only by updates, or UINT64_MAX.
   uint64_t find_counter_address(ThreadId thread) const;
-  void drop_other_observers(ThreadId thread, uint64_t address, SyncObject& object);
+  [[gnu::noinline]] void drop_other_observers(ThreadId thread, uint64_t address,
+                                              SyncObject& object);
   // Drops the visits of `thread` up to the last one for which `is_outdated` holds.
   void drop_visits(ThreadId thread, auto is_outdated);
-  void note_plain_write();
-  void enable_thread(ThreadId thread);
+  [[gnu::noinline]] void note_plain_write();
+  [[gnu::noinline]] void enable_thread(ThreadId thread);
 
   SyncState& sync_;
   const uint32_t max_repeated_spin_count_;

@@ -41,7 +41,7 @@ class StepFusion {
   void leave_loop() {
     if (is_in_loop()) abandon_loop();
   }
-  void end_schedule();
+  [[gnu::noinline]] void end_schedule();
   void resume_after_rollback();
 
  private:

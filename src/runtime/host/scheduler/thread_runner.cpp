@@ -48,8 +48,11 @@ bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
       state_.heap_reuse.add_segment(thread, segment.heap_activity);
     }
     if (state_.is_detecting) {
-      state_.detector.add_segment(state_.get_accessor(thread), segment.accesses,
-                                  segment.memoized_accesses, segment.watched_accesses);
+      if (!state_.sync.machine.is_predicted() || !segment.accesses.empty() ||
+          !segment.watched_accesses.empty()) {
+        state_.detector.add_segment(state_.get_accessor(thread), segment.accesses,
+                                    segment.memoized_accesses, segment.watched_accesses);
+      }
       if (segment.request.header.service < Service::kAssertion) {
         state_.detector.check_returned_frames(thread, segment.context);
       }
@@ -82,7 +85,7 @@ bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
       if (index == 0) only_segment_ = &segment;
       return true;
     }
-    reply = operations_.execute_operation(thread, nullptr);
+    reply = execute_silent_operation(thread);
   }
   return false;
 }

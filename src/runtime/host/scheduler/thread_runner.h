@@ -22,9 +22,14 @@ class ThreadRunner {
 
  private:
   bool run_segments(ThreadId thread, Word reply);
-  bool run_step_hook(ThreadId thread);
-  const SegmentResult& join_parts(ThreadId thread, const SegmentResult& first_part);
-  void check_service_loop(ThreadId thread, uint64_t service_count, bool has_shared_write);
+  [[gnu::noinline]] Word execute_silent_operation(ThreadId thread) {
+    return operations_.execute_operation(thread, nullptr);
+  }
+  [[gnu::noinline]] bool run_step_hook(ThreadId thread);
+  [[gnu::noinline]] const SegmentResult& join_parts(ThreadId thread,
+                                                    const SegmentResult& first_part);
+  [[gnu::noinline]] void check_service_loop(ThreadId thread, uint64_t service_count,
+                                            bool has_shared_write);
 
   ScheduleState& state_;
   LoopPolicy& loops_;

@@ -35,7 +35,8 @@ class TimePolicy {
   ThreadSet update_deadlines();
   // As StepLimits defines it, apart from SliceExtensions.
   bool is_step_sequential() const {
-    return slices_.has_period() ? control_ == TimeControl::kFinishWork : state_.enabled.size() == 1;
+    return slices_.has_period() ? control_ == TimeControl::kFinishWork
+                                : state_.enabled.has_one_member();
   }
   // Returns the members of `schedulable` that the time slices prefer.
   ThreadSet select_preferred_threads(const ThreadSet& schedulable);
@@ -50,7 +51,7 @@ class TimePolicy {
   // `thread` runs the step and did not run the previous one.
   void note_thread_switch(ThreadId thread);
   // The running thread is about to execute a timed operation.
-  void end_wait();
+  [[gnu::noinline]] void end_wait();
   // `operation` has changed its object.
   void note_change(const Operation& operation);
   void note_step(const Operation& operation, bool is_changed, Word reply);
@@ -61,9 +62,9 @@ class TimePolicy {
   // Whether the step has done nothing but wait for time to pass. If so, its thread yields.
   bool has_polled_clock() const { return has_polled_clock_; }
   // The running thread has arrived at a timed operation.
-  void start_wait();
+  [[gnu::noinline]] void start_wait();
   // Offers IneffectiveYields for that wait, or ends it if the deviation is active.
-  void offer_ineffective_sleeps();
+  [[gnu::noinline]] void offer_ineffective_sleeps();
   void end_step();
 
   // The services of the running thread, at `context`. They are described in request.h.
@@ -103,13 +104,13 @@ class TimePolicy {
   using TimeControl = runtime_api::TimeControl;
 
   ThreadSet update_period();
-  void note_sliced_step(const Operation& operation, bool is_changed);
+  [[gnu::noinline]] void note_sliced_step(const Operation& operation, bool is_changed);
   std::optional<TimeSlices::EarliestDeadline> find_earliest_deadline() const;
   uint32_t get_max_slice_step_count() const;
   void stall_until_deadline(TimeJumps::Cause cause);
   void add_stall(TimeJumps::Cause cause, uint64_t begin_ns, uint64_t work_time_ns = 0);
   bool add_time_jump(TimeJumps::Cause cause, uint64_t duration_ns, const Context& context);
-  ThreadSet list_threads_awaiting_wakeup() const;
+  [[gnu::noinline]] ThreadSet list_threads_awaiting_wakeup() const;
 
   ScheduleState& state_;
   LoopPolicy& loops_;

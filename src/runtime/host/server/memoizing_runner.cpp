@@ -266,7 +266,10 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     const uint32_t first_step = scheduler_.get_progress().step_count;
     const uint64_t start_ticks = __builtin_ia32_rdtsc();
     const uint32_t first_fused_count = scheduler_.get_progress().fused_step_count;
+    result.switch_points.reserve(span_count_ + span_count_ / 8);
     finish_schedule(scheduler_, prefix, request, *this, result);
+    if (result.summary.status == ScheduleStatus::kExecuted)
+      span_count_ = result.switch_points.size();
     const uint32_t fused_count = scheduler_.get_progress().fused_step_count - first_fused_count;
     counters_[runtime_api::kFusedStepCount] += fused_count;
     const uint32_t step_count = scheduler_.get_progress().step_count - first_step;
@@ -317,6 +320,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   uint32_t last_checkpoint_step_ = 0;    // The current schedule takes no later checkpoint.
   uint32_t last_executed_step_ = 0;      // The later checkpoints are from predictions.
   Prefix previous_prefix_;
+  size_t span_count_ = 0;  // Of the last result.
   SubtreeSizeMonitor subtree_sizes_;
   RunAhead run_ahead_{std::bind_front(&MemoizingRunner::try_cheap_schedule, this)};
 };

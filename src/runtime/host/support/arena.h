@@ -18,6 +18,7 @@ class Arena {
   Type* allocate_array(size_t count) {
     auto* array = to_pointer<Type>(align_up(used_.end, alignof(Type)));
     used_.end = to_address(array + count);
+    __builtin_prefetch(to_pointer(used_.end + kPrefetchDistance), 1);
     return array;
   }
 
@@ -51,6 +52,8 @@ class Arena {
   }
 
  private:
+  static constexpr uint64_t kPrefetchDistance = 1024;
+
   const uint64_t begin_ = to_address(reserve_growing_memory(64 * kGibibyte));
   AddressRange used_{begin_, begin_};
   uint64_t resident_end_ = 0;

@@ -77,10 +77,12 @@ class UndoLog {
       Trailer trailer;
       std::memcpy(&trailer, top - sizeof trailer, sizeof trailer);
       top -= sizeof trailer;
-      for (uint64_t offset = trailer.size; offset != 0;) {
-        top -= 8;
-        offset -= 8;
-        std::memcpy(trailer.address + offset, top, 8);
+      top -= trailer.size;
+      // Most values have one or two words.
+      std::memcpy(trailer.address, top, 8);
+      std::memcpy(trailer.address + trailer.size - 8, top + trailer.size - 8, 8);
+      for (uint64_t offset = 8; offset + 16 <= trailer.size; offset += 16) {
+        std::memcpy(trailer.address + offset, top + offset, 16);
       }
     }
     position_ = target;

@@ -19,6 +19,7 @@ enum CallTag : uint64_t {
   kGuardTag = uint64_t{8} << 56,
   kValueTag = uint64_t{9} << 56,
   kAccessTag = uint64_t{10} << 56,
+  kHighValueTag = uint64_t{11} << 56,
 };
 
 constexpr int kSizeShift = 48;
@@ -31,11 +32,9 @@ void add_hinted_word(SequenceHash& calls, uint64_t word, uint64_t hint) {
 void add_value(SequenceHash& calls, uint64_t tagged_word, Word value) {
   const auto low = static_cast<uint64_t>(value);
   if (const auto high = static_cast<uint64_t>(value >> 64); high != 0) {
-    calls.add_word(kValueTag);
-    calls.add_word(high);
+    calls.add_words(kHighValueTag, high);
   }
-  calls.add_word(tagged_word);
-  calls.add_word(low);
+  calls.add_words(tagged_word, low);
 }
 
 const SegmentResult kFailedPrediction{.request = {{.service = Service::kNeedsReplay}}};
@@ -354,16 +353,22 @@ void PredictingMachine::note_checked_access(const PageAccess& access) {
   if (!is_active()) return;
   ThreadState& state = get_state();
   add_clock(state);
-  if (access.bytes.masks != nullptr && std::has_single_bit(access.bytes.lines)) {
-    state.calls.add_word(kAccessTag | access.get_line_bounds().begin |
-                         static_cast<uint64_t>(access.kind));
-    state.calls.add_word(*access.bytes.masks);
-  } else {
-    state.calls.add_hash(hash_access(access));
-  }
-  // The filter does not record the end of a frame, so it leaves later accesses unordered with it.
-  if (!is_predicted_ && kThreadAreas.get_range().contains(uint64_t{access.page} * kPageSize)) {
-    step_log_.add_range(access.get_bounds(), are_conflicting(access.kind, AccessKind::kRead));
+  state.calls.add_hash(hash_access(access));
+  log_stack_access(access.get_bounds(), access.kind);
+}
+
+void PredictingMachine::note_checked_word(WordAccess access) {
+  if (!is_active()) return;
+  ThreadState& state = get_state();
+  add_clock(state);
+  state.calls.add_word(kAccessTag | access.get_bits());
+  log_stack_access(access.get_range(), access.get_kind());
+}
+
+// The filter does not record the end of a frame, so it leaves later accesses unordered with it.
+inline void PredictingMachine::log_stack_access(AddressRange range, AccessKind kind) {
+  if (!is_predicted_ && kThreadAreas.get_range().contains(range.begin)) {
+    step_log_.add_range(range, are_conflicting(kind, AccessKind::kRead));
   }
 }
 

@@ -65,6 +65,7 @@ class PredictingMachine final : public Machine {
     real_machine_.note_return_addresses(stack_pointers);
   }
   void note_checked_access(const PageAccess& access) override;
+  void note_checked_word(WordAccess access) override;
   bool verify_host_access(const PageAccess& access) override {
     return real_machine_.verify_host_access(access);
   }
@@ -135,6 +136,7 @@ class PredictingMachine final : public Machine {
   bool probe_tracked_word(uint64_t address, uint32_t size, Word& value);
   bool write_recorded_word(const WordWrite& write);
   void add_clock(ThreadState& state);
+  void log_stack_access(AddressRange range, AccessKind kind);
   void add_changed_clock(ThreadState& state);
   // Returns null if the prediction has failed.
   Answer* find_answer(ThreadState& state);
