@@ -1,6 +1,7 @@
 set(host_sources
   detect/happens_before.cpp detect/race_filter.cpp
-  detect/access_log.cpp detect/freed_memory.cpp detect/page_histories.cpp
+  detect/access_log.cpp detect/conflicting_bytes.cpp detect/freed_memory.cpp
+  detect/page_histories.cpp
   machine/memo/image_matching.cpp machine/memo/page_store.cpp machine/memo/page_update.cpp
   machine/memo/region_image.cpp machine/memo/shared_store.cpp machine/memo/versioned_memory.cpp
   shadow/sparse_byte_set.cpp machine/tape/tape_comparison.cpp machine/tape/tape_store.cpp

@@ -156,6 +156,32 @@ TEST_F(RaceFilterTest, MemoizedSegmentsHaveTheSuspectsOfTheirPages) {
   EXPECT_GT(std::ranges::min(counts_by_emptiness), 5000);
 }
 
+// The batches are long and the conflicts rare, so the filter builds both kinds of union.
+TEST_F(RaceFilterTest, WordAccessesHaveTheSuspectsOfTheirBytes) {
+  std::array<int, 2> counts_by_emptiness{};
+  const UndoLog::Position start = undo_log_.mark_position();
+  for (int iteration = 0; iteration < 2000; ++iteration) {
+    if (iteration % 40 == 0) roll_back(start);
+    const auto thread = static_cast<ThreadId>(iteration / 8 % kThreadCount);
+    for (uint64_t count = 1 + random_.draw_below(30); count != 0; --count) {
+      const uint64_t size = uint64_t{1} << random_.draw_below(5);
+      const uint64_t address =
+          kFirstPage * kPageSize + random_.draw_below(kPageCount * kPageSize / size) * size;
+      const auto kind = static_cast<AccessKind>(random_.draw_below(4));
+      const Accessor accessor{thread, happens_before_.get_time(thread), false};
+      filter_.add_access(accessor, WordAccess(kind, {address, address + size}));
+      const PageAccess access =
+          make_line_access(kind, {address, address + size}, *undo_log_.allocate<uint64_t>());
+      reference_filter_.add_accesses(accessor, {&access, 1});
+      happens_before_.end_operation(thread);
+    }
+    const std::set<uint64_t> expected = take_suspect_pages(reference_filter_);
+    ASSERT_EQ(take_suspect_pages(filter_), expected) << "iteration " << iteration;
+    ++counts_by_emptiness[expected.empty()];
+  }
+  EXPECT_GT(std::ranges::min(counts_by_emptiness), 200);
+}
+
 // The runs of the sequence recur, so most of them are applied as composites.
 TEST_F(RaceFilterTest, DeferredSegmentsFreeTheBytesOfTheirPages) {
   std::vector<SegmentAccesses> segments(600);
