@@ -199,3 +199,19 @@ def test_block_without_a_pointer_in_memory_is_no_leak(client, tmp_path, statemen
     binary = compile_program(source, flags=("-O2",))
     run = explore_with_both_executors(client, tmp_path, {"command": [binary]})
     assert list_bugs(run.get_program()) == set()
+
+
+def test_block_leaks_once_the_kernel_forgets_its_pointer(client, tmp_path):
+    binary = compile_program("fixtures/kernel_pointers.c", flags=["-O1", "-luring"])
+    stage_counts = [2, 2, 2, 3, 2, 2, 2, 2]  # By the index of the holder.
+    outcomes = {
+        (holder, stage): {"memory_leak" if stage == count - 1 else "pass"}
+        for holder, count in enumerate(stage_counts)
+        for stage in range(count)
+    }
+    entries = [{"name": "{}_{}".format(*key), "command": [binary, *key]} for key in outcomes]
+    comparison = compare_executors(client, tmp_path, [entry | {"bound": 1} for entry in entries])
+    assert outcomes == {
+        key: {record["outcome"] for record in comparison.check_program(entry["name"])}
+        for key, entry in zip(outcomes, entries, strict=True)
+    }

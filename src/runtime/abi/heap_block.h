@@ -15,6 +15,11 @@
 
 namespace heddle::runtime {
 
+inline bool is_heap_address(uint64_t address) {
+  return kHeaps.get_range().contains(address) || kLibcHeaps.get_range().contains(address) ||
+         kHugePageHeaps.get_range().contains(address);
+}
+
 inline constexpr uint64_t kBlockHeaderSize = 16;
 // Large blocks are whole pages, and the detectors learn of them by a request instead of by marks.
 inline constexpr uint64_t kLargeBlockSize = 8 * kPageSize;

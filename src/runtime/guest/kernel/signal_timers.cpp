@@ -1,11 +1,11 @@
 #include "runtime/guest/kernel/signal_timers.h"
-#include "runtime/guest/sanitizer/leak_interface.h"
 
 #include <sys/time.h>
 
 #include <climits>
 
 #include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/core/held_pointers.h"
 #include "runtime/guest/kernel/core/interval_timer.h"
 #include "runtime/guest/kernel/core/user_memory.h"
 #include "runtime/guest/kernel/signals.h"
@@ -28,6 +28,7 @@ struct SignalTimer : IntervalTimer {
   int signal = SIGALRM;  // 0 for SIGEV_NONE.
   std::optional<ThreadId> receiver;
   sigval value{};
+  HeldPointer held_value{};                   // Until the timer is deleted.
   void (*notify_function)(sigval) = nullptr;  // If set, it runs in place of the signal.
   const uint64_t* pending_set = nullptr;      // From send_timer_signal, until the signal is taken.
   uint64_t pending_overrun_count = 0;
@@ -62,16 +63,23 @@ SignalTimer& add_signal_timer(const SignalTimer& initial) {
 
 // The thread inherits the mask of the timer thread, which blocks all signals, as in glibc.
 void start_notification_thread(SignalTimer& timer) {
+  struct Notification {
+    const SignalTimer* timer;
+    HeldPointer held_value{};  // The timer may be deleted before the function returns.
+  };
   const auto run_function = [](void* argument) -> void* {
-    const auto& expired = *static_cast<const SignalTimer*>(argument);
-    expired.notify_function(expired.value);
+    auto& notification = *static_cast<Notification*>(argument);
+    notification.timer->notify_function(notification.timer->value);
+    notification.held_value.release();
     return nullptr;
   };
+  Notification* notification = create_object<Notification>(&timer);
+  notification->held_value.hold(to_address(timer.value.sival_ptr));
   pthread_attr_t attributes;
   pthread_attr_init(&attributes);
   pthread_attr_setdetachstate(&attributes, PTHREAD_CREATE_DETACHED);
   pthread_t handle{};
-  pthread_create(&handle, &attributes, run_function, &timer);
+  pthread_create(&handle, &attributes, run_function, notification);
 }
 
 void expire_timer(SignalTimer& timer, uint64_t now_ns) {
@@ -210,7 +218,7 @@ int create_posix_timer(clockid_t clock_id, const sigevent* pointer, int* id) {
   }
   if (const int error = store_to_user(id, timer.id)) return error;
   ++get_kernel_process().next_timer_id;
-  add_signal_timer(timer);
+  add_signal_timer(timer).held_value.hold(to_address(timer.value.sival_ptr));
   return 0;
 }
 
@@ -242,6 +250,7 @@ int delete_posix_timer(int id) {
   if (timer == nullptr) return -EINVAL;
   exchange_setting(*timer, {}, false);
   timer->id = INT_MIN;
+  timer->held_value.release();
   if (!timer->has_pending_signal()) remove_node(signal_timers.first, timer, &SignalTimer::next);
   return 0;
 }
@@ -265,7 +274,6 @@ HEDDLE_WRAPPER(int, timer_create, clockid_t clock_id, sigevent* event, timer_t* 
   sigevent copy{};
   if (event != nullptr && check_array_read(event)->sigev_notify == SIGEV_THREAD) {
     copy = *event;
-    ignore_heap_block(copy.sigev_value.sival_ptr);  // The kernel model's memory is not scanned.
     copy.sigev_notify = kNotifyInNewThread;
     event = &copy;
   }

@@ -11,11 +11,6 @@
 
 namespace heddle::runtime {
 
-inline bool is_heap_address(uint64_t address) {
-  return kHeaps.get_range().contains(address) || kLibcHeaps.get_range().contains(address) ||
-         kHugePageHeaps.get_range().contains(address);
-}
-
 // A block that is in use.
 struct HeapBlock {
   AddressRange bytes;           // The program's.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/guest/kernel/core/held_pointers.h"
 #include "runtime/guest/state.h"
 #include "runtime/guest/sync/threads.h"
 #include "runtime/host/scheduler/schedule_state.h"
@@ -31,6 +32,22 @@ std::array<uint64_t, 5> list_request_pointers(const Request& request) {
                                 static_cast<uint64_t>(request.operand >> 64)};
   std::ranges::replace_if(words, std::not_fn(is_heap_address), 0);
   return words;
+}
+
+// Marks the blocks that calls of `thread` have given to the kernel.
+void scan_held_pointers(HeapScan& scan, ThreadId thread) {
+  const auto read_field = [&](const auto& field) { return scan.read_witness(to_address(&field)); };
+  const PointerRoot* const* link = &get_kernel_thread(thread).last_pointer_root;
+  while (!scan.has_reached_all_blocks()) {
+    const auto* root = to_pointer<const PointerRoot>(read_field(*link));
+    if (root == nullptr) return;
+    const uint64_t head_address = read_field(root->queue_head);
+    const bool is_consumed =
+        head_address != 0 &&
+        static_cast<int32_t>(scan.read_witness(head_address) - read_field(root->queue_index)) > 0;
+    if (!is_consumed) scan.add_root_range(get_object_range(root->pointer));
+    link = &root->previous;
+  }
 }
 
 }  // namespace
@@ -190,6 +207,7 @@ void LeakCheck::scan_heap(uint32_t finished_thread, std::optional<HeapScan>& res
     if (scan.has_reached_all_blocks()) break;
     scan_thread(scan, thread, running_threads.contains(thread));
   }
+  for (ThreadId thread : threads) scan_held_pointers(scan, thread);
 }
 
 void LeakCheck::scan_thread(HeapScan& scan, ThreadId thread, bool is_stack_live) {

@@ -51,13 +51,15 @@ struct Message {
 class CommandFiles;
 struct FileMapping;
 struct OpenFile;
+struct PointerRoot;
 
 // The start of a thread's arena.
 struct KernelThread {
   uint64_t used_bytes;
   std::array<void*, std::bit_width(kMaxBufferSize)> free_buffers;  // By the size's logarithm.
-  FileMapping* mappings;  // Those in the thread's part of the address space.
-  uint64_t saved_offset;  // Of the next bytes in its slot of kSavedFileBytes.
+  FileMapping* mappings;           // Those in the thread's part of the address space.
+  uint64_t saved_offset;           // Of the next bytes in its slot of kSavedFileBytes.
+  PointerRoot* last_pointer_root;  // See held_pointers.h.
   const char* call_name;
   CommandFiles* command_files;  // Null unless the current call is that of a command.
   uint64_t blocked_signals;

@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/core/held_pointers.h"
 #include "runtime/guest/kernel/descriptors/open_file.h"
 #include "runtime/guest/kernel/descriptors/polling.h"
 #include "runtime/guest/kernel/files/inode.h"
@@ -21,6 +22,7 @@ struct EpollItem {
   OpenFile* file;
   int descriptor;
   epoll_event event{};
+  HeldPointer held_data{};
   bool is_listed = false;
   OrderingClock control_clock{};
   EpollItem* next_item = nullptr;
@@ -40,6 +42,7 @@ struct Epoll final : OpenFile {
   }
 
   void remove_item(EpollItem& item) {
+    item.held_data.release();
     remove_node(items, &item, &EpollItem::next_item);
     remove_node(item.file->watchers, &item, &EpollItem::next_watcher);
     if (item.is_listed) remove_node(ready_items, &item, &EpollItem::next_ready);
@@ -154,6 +157,7 @@ int control_epoll(int epoll_descriptor, int operation, int descriptor, const epo
     return -EINVAL;
   }
   item->event = {event.events | kFailureEvents, event.data};
+  item->held_data.hold(event.data.u64);
   item->control_clock.release();
   // A waiter also needs to learn the deadline of a timer.
   if (file->advance_timers() != kNeverNs || item->get_events() != 0) {

@@ -6,6 +6,7 @@
 #include <climits>
 
 #include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/core/held_pointers.h"
 #include "runtime/guest/kernel/core/io_workers.h"
 #include "runtime/guest/kernel/core/linked_queue.h"
 #include "runtime/guest/kernel/descriptors/open_file.h"
@@ -24,8 +25,11 @@ constexpr uint32_t kMaxIoEventCount = 65'536;  // The default of fs.aio-max-nr.
 struct IoContext;
 
 struct IoRequest : IoJob {
+  void release_pointers() { std::ranges::for_each(held_pointers, &HeldPointer::release); }
+
   IoContext* context;
   io_event event;
+  std::array<HeldPointer, 2> held_pointers;  // Of `event`, until the program has got it.
   int descriptor;
   OpenFile* file;
   OpenFile* event_counter;  // Null without IOCB_FLAG_RESFD.
@@ -135,6 +139,8 @@ int submit_io_request(IoContext& context, const iocb* pointer) {
   }
   if (const int error = prepare_io_request(block, request)) return error;
 
+  request.held_pointers[0].hold(request.event.data);
+  request.held_pointers[1].hold(request.event.obj);
   ++context.running_count;
   ++request.file->reference_count;
   if (request.event_counter != nullptr) ++request.event_counter->reference_count;
@@ -165,9 +171,10 @@ int64_t get_io_events(uint64_t id, int64_t min_count, int64_t max_count, io_even
   for (int64_t count = 0;;) {
     while (count < max_count && context->completed.size() != 0) {
       if (!is_user_address(events)) return -EFAULT;
-      const IoRequest& request = *context->completed.pop_node();
+      IoRequest& request = *context->completed.pop_node();
       request.completion_clock.acquire();
       store_to_user(events + count++, request.event);
+      request.release_pointers();
     }
     if (context->is_destroyed) return count != 0 ? count : -EINVAL;
     if (count >= min_count || timeout.has_expired()) return count;
@@ -217,8 +224,10 @@ int destroy_io_context(uint64_t id) {
   while (context->running_count != 0) wait_in_queue(context->waiters);
   blocked_mask = previous_mask;
   is_cancellation_disabled = was_disabled;
-  while (const IoRequest* request = context->completed.pop_node())
+  while (IoRequest* request = context->completed.pop_node()) {
     request->completion_clock.acquire();
+    request->release_pointers();
+  }
   return 0;
 }
 

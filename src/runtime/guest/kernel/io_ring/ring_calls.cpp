@@ -146,6 +146,8 @@ uint32_t submit_entries(IoRing& ring, uint32_t max_count) {
     RingRequest& request = *create_object<RingRequest>();
     request.ring = &ring;
     copy_bytes(&request.entry, &ring.submission_entries[index], sizeof request.entry);
+    request.held_pointers[0].hold(request.entry.user_data);
+    request.held_pointers[1].hold(request.entry.addr);
     if (!builder.add_request(request) && (ring.setup_flags & kSubmitAllFlag) == 0) break;
   }
   if (max_count != 0) call_service(Service::kReportChange, &queue.head);

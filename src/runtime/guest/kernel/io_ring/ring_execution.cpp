@@ -113,6 +113,13 @@ void set_deadline(RingRequest& timeout, const RingRequest& source) {
 
 // Advances the requests of a ring in the current thread. The requests that become ready are its
 // own, so a call has issued all that it submitted when it returns.
+// For the requests from `first` on, which will have no completion.
+void release_chain(RingRequest& first) {
+  for (RingRequest* request = &first; request != nullptr; request = request->successor) {
+    request->release_pointers();
+  }
+}
+
 class RingExecutor {
  public:
   explicit RingExecutor(IoRing& ring) : ring_(ring) {}
@@ -368,7 +375,7 @@ class RingExecutor {
     RingRequest* timeout = request.timeout;
     if (timeout != nullptr) retire_request(*timeout);
     retire_request(request);
-    if (ring_.reference_count == 0) return;  // The ring is closed.
+    if (ring_.reference_count == 0) return release_chain(request);  // The ring is closed.
 
     const bool is_timeout = request.entry.opcode == IORING_OP_TIMEOUT;
     if (!request.is_completion_skipped && (has_failed || !skips_success)) {
@@ -376,6 +383,7 @@ class RingExecutor {
       ++(is_timeout && result != -ECANCELED ? ring_.timeout_count : ring_.event_count);
     }
     if (timeout != nullptr) ring_.post_completion(timeout->entry.user_data, -ECANCELED);
+    request.release_pointers();
     if (RingRequest* successor = request.successor) {
       if (cancels_successor && successor->error == 0) successor->error = -ECANCELED;
       successor->is_completion_skipped =
@@ -410,7 +418,9 @@ void retry_pending_requests(IoRing& ring) {
 void discard_pending_requests(IoRing& ring) {
   for (RingRequest* request = ring.issued_requests; request != nullptr;
        request = request->next_issued) {
-    if (request->state == RequestState::kPending) RingExecutor(ring).retire_request(*request);
+    if (request->state != RequestState::kPending) continue;
+    RingExecutor(ring).retire_request(*request);
+    release_chain(*request);
   }
 }
 

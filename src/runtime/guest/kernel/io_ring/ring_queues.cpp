@@ -66,6 +66,9 @@ uint32_t IoRing::get_events() {
 void IoRing::finish_close() {
   remove_node(ring_list.first, this, &IoRing::next_ring);
   discard_pending_requests(*this);
+  // No completion can be read any more, so none holds a pointer.
+  shared->completions.head = reserved_tail;
+  while (OverflowedCompletion* completion = overflow.pop_node()) completion->held_data.release();
   release_ring_resources(*this);
 }
 
@@ -79,12 +82,15 @@ bool IoRing::try_post_completion(uint64_t user_data, int32_t result) {
   entry.user_data = user_data;
   entry.res = result;
   entry.flags = 0;
+  add_pointer_root(user_data, &shared->completions.head, tail);
   return true;
 }
 
 void IoRing::post_completion(uint64_t user_data, int32_t result) {
   if (overflow.size() != 0 || !try_post_completion(user_data, result)) {
-    overflow.push_node(*create_object<OverflowedCompletion>(user_data, result));
+    OverflowedCompletion& completion = *create_object<OverflowedCompletion>(user_data, result);
+    completion.held_data.hold(user_data);
+    overflow.push_node(completion);
     set_overflow_flag(*shared, true);
   }
   completion_clock.release();
@@ -96,10 +102,11 @@ void IoRing::post_completion(uint64_t user_data, int32_t result) {
 void IoRing::flush_overflow() {
   while (overflow.size() != 0 &&
          reserved_tail - shared->completions.head < completion_entries.size()) {
-    const OverflowedCompletion& completion = *overflow.pop_node();
+    OverflowedCompletion& completion = *overflow.pop_node();
     if (overflow.size() == 0) set_overflow_flag(*shared, false);
     completion_clock.acquire();
     try_post_completion(completion.user_data, completion.result);
+    completion.held_data.release();
     completion_clock.release();
     notify_waiters(kInputEvents);
   }

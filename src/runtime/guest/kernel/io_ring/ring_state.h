@@ -12,6 +12,7 @@
 
 #include <span>
 
+#include "runtime/guest/kernel/core/held_pointers.h"
 #include "runtime/guest/kernel/core/io_workers.h"
 #include "runtime/guest/kernel/core/linked_queue.h"
 #include "runtime/guest/kernel/descriptors/open_file.h"
@@ -45,8 +46,16 @@ struct RingRequest : IoJob {
     kFinished,
   };
 
+  // Of it and of its timeout.
+  void release_pointers() {
+    std::ranges::for_each(held_pointers, &HeldPointer::release);
+    if (timeout != nullptr) timeout->release_pointers();
+  }
+
   IoRing* ring = nullptr;
   io_uring_sqe entry{};
+  std::array<HeldPointer, 2>
+      held_pointers{};  // Its user_data and its buffer, until it is finished.
   State state = State::kWaiting;
   int error = 0;  // If not 0, the request fails with it instead of being issued.
   bool is_completion_skipped = false;  // Even after a failure.
@@ -68,6 +77,7 @@ struct OverflowedCompletion {
   uint64_t user_data;
   int32_t result;
   OverflowedCompletion* next;
+  HeldPointer held_data{};
 };
 
 struct RingPollJob : IoJob {
