@@ -126,8 +126,11 @@ struct Session {
   bool has_shared_cache = false;
   // A memoizing process watches these from the program's start; see snapshot_mismatch.h.
   std::vector<uint64_t> watched_addresses;
+  bool has_slow_time = false;  // See "Slow time" in docs/contributors/time-rules.md.
 
-  void visit_fields(auto& visit) { visit(arguments, has_shared_cache, watched_addresses); }
+  void visit_fields(auto& visit) {
+    visit(arguments, has_shared_cache, watched_addresses, has_slow_time);
+  }
 };
 
 struct SessionEnd {
@@ -370,6 +373,8 @@ struct ScheduleSummary {
   bool is_reused = false;
   bool has_read_cpu_count = false;
   bool has_batched_atomics = false;
+  // Over a second has passed while threads worked, after all threads had once been blocked.
+  bool has_long_bursts = false;
   // The limit that has caused the first finding, unless the schedule's state was repeating.
   Limit exceeded_limit = kNoLimit;
   uint8_t approached_limits = 0;  // A mask of Limit values.

@@ -68,6 +68,11 @@ class ProgramImage {
   // The image must have commands, and must outlive the result.
   std::unique_ptr<CommandServer> create_command_server(bool may_reuse_replies) const;
 
+  // As runtime_api::Session::has_slow_time. TestProcess determines it before it returns a result.
+  enum class TimeScale : uint8_t { kUnknown, kDefault, kSlow };
+  TimeScale get_time_scale() const { return *time_scale_; }
+  void set_time_scale(TimeScale scale) const { *time_scale_ = scale; }
+
   // Two images have the same name only if they verify the same inodes.
   std::string get_sharing_name() const { return code_->sharing_name + inputs_->sharing_name; }
   // As FileVerifier::verify_files.
@@ -90,6 +95,7 @@ class ProgramImage {
   std::shared_ptr<ImageDirectory> code_;
   std::shared_ptr<ImageDirectory> inputs_;
   std::vector<std::filesystem::path> readable_paths_;
+  std::unique_ptr<std::atomic<TimeScale>> time_scale_ = std::make_unique<std::atomic<TimeScale>>();
   std::unique_ptr<std::atomic<Length>> length_ = std::make_unique<std::atomic<Length>>();
   std::unique_ptr<CommandCache> command_cache_ = std::make_unique<CommandCache>();
   using SharedDeathRules = std::atomic<std::shared_ptr<const runtime_api::DeathRules>>;

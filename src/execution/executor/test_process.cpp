@@ -77,6 +77,12 @@ bool has_exceeded_step_limit(const runtime_api::ScheduleResult& result) {
   return (result.summary.exceeded_limit & kStepLimits) != 0;
 }
 
+bool is_plain_root(const runtime_api::BatchRequest& request) {
+  return request.prefixes.size() == 1 && request.prefixes.front().empty() &&
+         !request.is_sampled() && request.time_control == runtime_api::TimeControl::kNone &&
+         !request.tracks_control_plan;
+}
+
 runtime_api::InputTree describe_input_tree(const Manifest& manifest) {
   runtime_api::InputTree tree{.undeclared_paths = manifest.undeclared_paths};
   for (const ProgramFile& input : manifest.input_files) {
@@ -271,7 +277,8 @@ bool TestProcess::begin_session() {
     }
   }
   is_configured_ = is_configured_ || send_configuration();
-  const runtime_api::Session session{arguments_, shared_cache_descriptor_ >= 0, watched_addresses_};
+  const runtime_api::Session session{arguments_, shared_cache_descriptor_ >= 0, watched_addresses_,
+                                     has_slow_time_};
   const runtime_api::DescriptorMessage descriptor(shared_cache_descriptor_);
   return is_configured_ && runtime_api::send_message(socket_.get(), session) &&
          (!session.has_shared_cache ||
@@ -322,6 +329,21 @@ void TestProcess::set_busy(bool is_busy) {
 
 std::vector<runtime_api::ScheduleResult> TestProcess::run_batch(
     const runtime_api::BatchRequest& request) {
+  using enum ProgramImage::TimeScale;
+  if (image_.get_time_scale() == kUnknown) {
+    // An executor begins with the root anyway, and nearly always keeps that result.
+    const bool is_root = mode_ == runtime_api::Mode::kReplay && is_plain_root(request);
+    std::vector<runtime_api::ScheduleResult> results;
+    if (is_root) results = run_starts(request);
+    if (is_root && results.front().summary.status == runtime_api::ScheduleStatus::kFailed)
+      return results;
+    image_.set_time_scale(choose_time_scale(is_root ? &results.front() : nullptr));
+    if (is_root && image_.get_time_scale() == kDefault) return results;
+  }
+  if (has_slow_time_ != (image_.get_time_scale() == kSlow)) {
+    if (has_session_) stop_process();
+    has_slow_time_ = true;
+  }
   if (recovery_runner_) {
     return recovery_runner_->run_batch(request, std::bind_front(&TestProcess::run_starts, this));
   }
@@ -329,6 +351,27 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_batch(
   runtime_api::BatchRequest recovery_request = request;
   recovery_request.initial_state = initial_state_;
   return run_starts(recovery_request);
+}
+
+// Work that takes long only under the default rules is finite, and no loop that waits for a time.
+ProgramImage::TimeScale TestProcess::choose_time_scale(const runtime_api::ScheduleResult* root) {
+  const auto run_root = [&](bool has_slow_time) {
+    TestProcess process(image_, runtime_api::Mode::kReplay, Start::kFirst);
+    process.has_slow_time_ = has_slow_time;
+    const runtime_api::BatchRequest request{.prefixes = {Prefix{}}};
+    const runtime_api::ScheduleResult result = std::move(
+        (has_slow_time ? process.exchange_batch(request) : process.run_starts(request)).front());
+    previous_cpu_seconds_ += process.get_cpu_seconds();
+    if (result.summary.status != runtime_api::ScheduleStatus::kFailed) return result.summary;
+    throw Error(ErrorCode::kUnavailable,
+                "schedule root could not run: " + escape_terminal_text(result.detail));
+  };
+  using enum ProgramImage::TimeScale;
+  if (!(root != nullptr ? root->summary : run_root(false)).has_long_bursts) return kDefault;
+  const runtime_api::ScheduleSummary slow = run_root(true);
+  const bool has_ended = slow.status == runtime_api::ScheduleStatus::kExecuted &&
+                         !slow.reached_step_limit && slow.exceeded_limit == runtime_api::kNoLimit;
+  return has_ended && !slow.has_long_bursts ? kSlow : kDefault;
 }
 
 std::vector<runtime_api::ScheduleResult> TestProcess::run_starts(
@@ -361,6 +404,7 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_starts(
 runtime_api::ScheduleResult TestProcess::run_separate_root(
     const runtime_api::DeathRules& death_rules) {
   TestProcess process(image_, runtime_api::Mode::kReplay);
+  process.has_slow_time_ = has_slow_time_;
   process.death_rules_ = death_rules;
   process.has_own_death_rules_ = true;
   runtime_api::ScheduleResult root =

@@ -63,6 +63,8 @@ class TestProcess {
 
  private:
   std::vector<runtime_api::ScheduleResult> run_starts(const runtime_api::BatchRequest& request);
+  // `root` is the result under the default rules, or null if none is at hand.
+  ProgramImage::TimeScale choose_time_scale(const runtime_api::ScheduleResult* root);
   SandboxOptions make_sandbox_options() const;
   std::vector<runtime_api::ScheduleResult> run_on_fitting_snapshot(
       const runtime_api::BatchRequest& request);
@@ -105,6 +107,7 @@ class TestProcess {
   bool has_own_death_rules_ = false;     // They are not those of the image.
   bool has_session_ = false;
   std::vector<uint64_t> watched_addresses_;  // As in Session.
+  bool has_slow_time_ = false;               // The same.
   int watch_restart_count_ = 0;
   std::vector<runtime_api::Module> modules_;
   std::vector<uint64_t> counters_;

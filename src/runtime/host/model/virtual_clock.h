@@ -23,9 +23,10 @@ class VirtualClock {
 
   struct Reading {
     ThreadId thread;
-    bool is_repeated;       // Whether the step has read the clock before.
-    bool is_only_thread;    // Whether no other thread exists or is unfinished.
-    uint64_t access_count;  // Since the previous reading of the step, or 0.
+    bool is_repeated;          // Whether the step has read the clock before.
+    bool is_only_thread;       // Whether no other thread exists or is unfinished.
+    uint64_t access_count;     // Since the previous reading of the step, or 0.
+    bool is_in_burst = false;  // See TimePolicy. Such a reading grows only if it polls.
   };
 
   explicit VirtualClock(UndoLog& undo_log) : undo_log_(undo_log) {}
@@ -97,7 +98,7 @@ class VirtualClock {
 
   bool may_be_in_bounded_loop(const Reading& reading);
   uint64_t grow_reading_duration_ns(const Reading& reading);
-  uint64_t get_reading_duration_ns(ThreadId thread) const;
+  uint64_t get_reading_duration_ns(const Reading& reading) const;
 
   UndoLog& undo_log_;
   int64_t max_steps_ = 0;

@@ -344,6 +344,7 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   result.absent_paths = scheduler.get_absent_paths().list_lookups();
   summary.has_read_cpu_count = progress.has_read_cpu_count;
   summary.has_batched_atomics = progress.has_batches;
+  summary.has_long_bursts = scheduler.get_time_policy().has_long_bursts();
   result.extended_step_count = polling_loops.get_extended_step_count();
   if (request.trace_detail == TraceDetail::kStepsAndStacks) {
     result.fault_notes = scheduler.get_faults().get_notes();

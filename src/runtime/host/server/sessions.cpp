@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "runtime/host/scheduler/time_policy.h"
 #include "runtime/host/server/schedule_runner.h"
 #include "runtime/host/support/modules.h"
 #include "runtime/host/support/system.h"
@@ -145,6 +146,7 @@ void serve_sessions(const runtime_api::Configuration& configuration, const Conte
   SessionServer server(configuration, start);
   for (runtime_api::Session session; runtime_api::receive_message(kControlDescriptor, session);) {
     argument_area.write_arguments(session.arguments);
+    set_slow_time(session.has_slow_time);
     runtime_api::is_memoizing_mode(configuration.mode) ? server.serve_session_in_child(session)
                                                        : server.serve_session(session);
     runtime_api::send_message(kControlDescriptor, runtime_api::SessionEnd{get_cpu_time_us()});
