@@ -96,6 +96,17 @@ std::vector<AddressRange> list_system_library_ranges() {
   return ranges;
 }
 
+std::vector<AddressRange> list_code_ranges() {
+  std::vector<AddressRange> ranges;
+  for (const dl_phdr_info& object : list_loaded_objects()) {
+    for (const Elf64_Phdr& header : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
+      if (header.p_type == PT_LOAD && (header.p_flags & (PF_W | PF_X)) == PF_X)
+        ranges.push_back(get_loaded_range(object, header));
+    }
+  }
+  return ranges;
+}
+
 std::vector<AddressRange> list_constant_ranges() {
   std::vector<AddressRange> ranges;
   for (const dl_phdr_info& object : list_loaded_objects()) {

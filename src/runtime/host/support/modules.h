@@ -25,5 +25,7 @@ std::vector<AddressRange> list_system_library_ranges();
 
 // Code and data that cannot change. The vDSO is left out, since it reads the real time.
 std::vector<AddressRange> list_constant_ranges();
+// The executable part of those.
+std::vector<AddressRange> list_code_ranges();
 
 }  // namespace heddle::runtime

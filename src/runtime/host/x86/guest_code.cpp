@@ -18,6 +18,11 @@ constexpr StateSet kHelperUses =
     to_state(kRax) | to_state(kRdi) | to_state(kRsi) | to_state(kRdx) | kReturnSlot;
 constexpr StateSet kHelperKills = kCallbackKills | to_state(kRcx) | to_state(kR8) | to_state(kR9);
 
+bool contains_address(const std::vector<AddressRange>& ranges, uint64_t address) {
+  return std::ranges::any_of(ranges,
+                             [&](const AddressRange& range) { return range.contains(address); });
+}
+
 const AccessCallback* find_callback(uint64_t address) {
   const auto* callback =
       std::ranges::find(heddle_access_callbacks, address, &AccessCallback::address);
@@ -57,9 +62,10 @@ const Instruction& GuestCode::get_instruction(uint64_t address) {
 }
 
 bool GuestCode::is_constant(uint64_t address) const {
-  return std::ranges::any_of(constant_ranges_,
-                             [&](const AddressRange& range) { return range.contains(address); });
+  return contains_address(constant_ranges_, address);
 }
+
+bool GuestCode::is_code(uint64_t address) const { return contains_address(code_ranges_, address); }
 
 Instruction GuestCode::classify_instruction(uint64_t address) {
   const bool may_guess = (address & kNoGuessFlag) == 0;
@@ -74,8 +80,7 @@ Instruction GuestCode::classify_instruction(uint64_t address) {
                        .changes = kills,
                        .callback = callback};
   };
-  if (!is_constant(address))
-    return make_unsupported(address, "code outside the program's libraries");
+  if (!is_code(address)) return make_unsupported(address, "code outside the program's libraries");
   if (const AccessCallback* callback = find_callback(address)) {
     return make_callback(callback, return_instruction, kCallbackKills);
   }
@@ -103,7 +108,7 @@ Instruction GuestCode::classify_instruction(uint64_t address) {
 
   Instruction instruction = decode_instruction(address);
   resolve_constant_target(instruction);
-  if (instruction.flow != Flow::kCall || !is_constant(instruction.target)) return instruction;
+  if (instruction.flow != Flow::kCall || !is_code(instruction.target)) return instruction;
   // Skip a PLT entry, which may start with endbr64.
   constexpr uint32_t kEndBranch = 0xfa1e0ff3;
   const bool has_end_branch = *to_pointer<uint32_t>(instruction.target) == kEndBranch;

@@ -23,11 +23,13 @@ class GuestCode {
   bool is_constant(uint64_t address) const;
 
  private:
+  bool is_code(uint64_t address) const;
   Instruction classify_instruction(uint64_t address);
   void resolve_constant_target(Instruction& instruction) const;
   StateSet trace_live_state(uint64_t address, StateSet state, int& remaining_count);
 
   const std::vector<AddressRange> constant_ranges_ = list_constant_ranges();
+  const std::vector<AddressRange> code_ranges_ = list_code_ranges();
   std::deque<Instruction> instructions_;
   tsl::robin_map<uint64_t, const Instruction*, AddressHash> instructions_by_address_;
 };
