@@ -92,6 +92,26 @@ def test_checks_of_one_case_have_distinct_and_stable_ids(client):
     assert explore_variant("\n", "BYTE_COUNT=2", "ROW_COUNT=1") == row_count_id
 
 
+def test_checks_of_acutest_have_distinct_and_stable_ids(client):
+    def explore_variant(padding, failing_check):
+        binary = compile_text(f"""#include <stdio.h>
+            #include <stdlib.h>
+            #define CHECK(condition) printf("  program.c:%d: size... %s\\n", __LINE__, \\
+                                            (condition) ? "ok" : "failed")
+            int main(int count, char** arguments) {{
+              {padding}
+              CHECK(atoi(arguments[1]) != 1);
+              CHECK(atoi(arguments[1]) != 2);
+              return 1;
+            }}""")
+        (bug_id,) = list_bug_ids(client.explore_program(binary, failing_check))
+        return bug_id
+
+    first_id = explore_variant("", 1)
+    assert explore_variant("", 2) != first_id
+    assert explore_variant('\nputs("start");', 1) == first_id
+
+
 @pytest.mark.parametrize("compiler", COMPILERS)
 def test_files_with_one_name_have_distinct_bugs(client, tmp_path, compiler):
     sources = [tmp_path / "log/util.c", tmp_path / "net/util.c", tmp_path / "main.c"]

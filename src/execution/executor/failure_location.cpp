@@ -158,6 +158,22 @@ FindingLocation locate_framework_failure(const runtime_api::RawFinding& raw,
   return throw_site;
 }
 
+// Acutest prints a failed check as "FILE:LINE: TEXT... failed", with the line of its macro's use.
+FindingLocation locate_return_from_main(const runtime_api::RawFinding& raw,
+                                        Symbolizer& symbolizer) {
+  const std::string line = remove_numbers(raw.sites.front().description);
+  FindingLocation location{raw.message + (line.empty() ? "" : " after: " + line)};
+  const size_t start = line.find_first_not_of(' ');
+  const size_t end = line.find(": ");
+  if (!line.ends_with("... failed") || end == std::string::npos) return location;
+  const FindingLocation check = parse_location(line.substr(start, end - start), {}, symbolizer);
+  if (!check.frames.empty() && symbolizer.find_source_file(check.frames.front()) != nullptr) {
+    location.frames = check.frames;
+    location.check_message = raw.message + line.substr(end);
+  }
+  return location;
+}
+
 // For a finding with one site.
 FindingLocation locate_failure(const runtime_api::RawFinding& raw, Symbolizer& symbolizer) {
   const std::vector<Frame> stack = symbolizer.resolve_stack(raw.sites.front().stack);
@@ -171,8 +187,7 @@ FindingLocation locate_failure(const runtime_api::RawFinding& raw, Symbolizer& s
                                                   : parse_location(raw.location, stack, symbolizer);
   if (location.text.empty()) {
     if (!is_exit) return {};
-    const std::string& last_line = raw.sites.front().description;
-    return {raw.message + (last_line.empty() ? "" : " after: " + remove_numbers(last_line))};
+    return locate_return_from_main(raw, symbolizer);
   }
   if (is_exit || raw.signal == SIGABRT ||
       (raw.kind == Outcome::kAssertion &&

@@ -15,6 +15,7 @@ struct FindingLocation {
   std::string text;
   std::vector<Frame> frames;      // Those that `text` names.
   std::string exception_message;  // Without its numbers. It is set if `text` is a throw site.
+  std::string check_message;      // What `text` says of a check beside its line, if anything.
 };
 
 // Whether the site at `index` is a part of the location of `raw`.

@@ -109,7 +109,8 @@ std::string identify_exception_text(const std::string& text, Symbolizer& symboli
 std::string compute_finding_signature(const runtime_api::RawFinding& raw,
                                       const FindingLocation& location, Symbolizer& symbolizer) {
   const std::string subject = remove_generated_names(identify_subject(raw, symbolizer)) +
-                              identify_exception_text(location.exception_message, symbolizer);
+                              identify_exception_text(location.exception_message, symbolizer) +
+                              location.check_message;
   std::multiset<std::string> lines;
   std::multiset<std::string> alias_lines;
   std::set<std::string> property_hashes;
