@@ -106,9 +106,14 @@ void PageHistories::append_entry(PageRecord& record, const Accessor& accessor,
   }
 
   // An access that races with an older entry also races with a newer one for the same bytes.
-  const HistoryEntry* older = history->newest;
-  if (older != nullptr && access.bytes.contains(older->bytes)) older = older->older;
-  HistoryEntry* entry = undo_log_.allocate<HistoryEntry>();
+  HistoryEntry* entry = nullptr;
+  HistoryEntry* older = history->newest;
+  if (older != nullptr && access.bytes.contains(older->bytes)) {
+    // Otherwise a long loop would take more memory with each step.
+    if (undo_log_.is_new_allocation(older)) entry = older;
+    older = older->older;
+  }
+  if (entry == nullptr) entry = undo_log_.allocate<HistoryEntry>();
   *entry = {access.bytes, accessor.time, accessor.fenced_write, older};
   *history = {history->outline | outline, entry, accessor.thread, accessor.time};
 }

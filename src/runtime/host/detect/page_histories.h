@@ -55,13 +55,13 @@ class PageHistories {
     ByteSet bytes;
     uint32_t time;
     FencedWriteId fenced_write;
-    const HistoryEntry* older;
+    HistoryEntry* older;
   };
 
   // The accesses of one kind by one thread to one page.
   struct History {
     Outline outline;
-    const HistoryEntry* newest;
+    HistoryEntry* newest;
     ThreadId thread;
     uint32_t newest_time;
   };
