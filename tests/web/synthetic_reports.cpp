@@ -128,6 +128,12 @@ RunReport make_suite_report(const std::string& text, int program_count) {
 }
 
 RunReport make_report(const std::string& text, const std::string& run_id) {
+  if (run_id == "shallow") {
+    RunReport report = make_suite_report(text, 20);
+    for (const size_t index : {0, 1, 2}) report.result.programs[index].completed_switches = 0;
+    report.result.programs[2].next_length_unexplored_count = 1'000'000;
+    return report;
+  }
   if (run_id.starts_with("suite-")) {
     RunReport report = make_suite_report(text, std::stoi(run_id.substr(run_id.find('-') + 1)));
     report.run.run_id = run_id;

@@ -29,14 +29,21 @@ def test_first_40_lines_have_every_part_in_order(program_count):
         f"{2 * count:,} programs: covered 1 switch; reaching 2 switches takes",
         f"{5 * count:,} programs: covered 2 switches",
         "In 1 of them, a thread is delayed",
-        "set --max-switches 1, which all of them have covered",
         "Set --cpu-count 2",
+        "set --max-switches 1, which all of them have covered",
         f"heddle resume --data-dir 'my data' suite-{program_count} --deadline 90s",
     ]
     assert re.search(".*".join(map(re.escape, expected_parts)), opening, re.DOTALL), opening
     locations = re.findall(r"(?m)^  assertion at (\S+) \(ID", text)
     assert len(locations) == len(set(locations)) == count + 4
     assert locations[-3:] == ["known.c:1", "unverified.c:1", "fixed.c:1"]
+
+
+def test_advice_on_max_switches_separates_the_programs_that_it_would_not_complete():
+    text = format_report("text", "shallow")
+    assert "which 4 of 7 unfinished programs covered. The cheapest 2 of the rest would take" in text
+    assert "about 2.0s of core time" in text
+    assert "Shorten 1 program for which one switch takes over 90s" in text
 
 
 def test_stopped_run_can_go_on_although_its_incomplete_program_is_also_blocked():

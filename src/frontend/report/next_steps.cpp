@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/duration.h"
 #include "base/text.h"
 #include "frontend/report/coverage_notes.h"
 #include "frontend/report/description.h"
@@ -46,51 +47,75 @@ void append_bug_steps(const RunReport& report, const RunSummary& summary,
                    format_count(delayed_count))});
 }
 
-// The suggested max_switches is the lowest completed_switches above 0.
-void append_limit_steps(const RunReport& report, const RunSummary& summary, int64_t deadline_ms,
-                        std::vector<NextStep>& steps) {
-  size_t unfinished_count = 0;
-  size_t covered_count = 0;
+// The unfinished programs, by what a lower max_switches would do for them.
+struct UnfinishedCounts {
+  size_t total_count = 0;
+  size_t covered_count = 0;     // They have covered at least `max_switches`.
+  size_t affordable_count = 0;  // They have only the root, and one switch takes at most a deadline.
+  size_t long_count = 0;        // It takes more, for their number of steps.
   size_t cpu_reader_count = 0;
-  size_t long_count = 0;
-  std::optional<uint32_t> max_switches;
+  uint32_t max_switches = UINT32_MAX;
+  int64_t affordable_core_ms = 0;
+};
+
+UnfinishedCounts count_unfinished_programs(const RunReport& report, const RunSummary& summary,
+                                           int64_t deadline_ms) {
+  UnfinishedCounts counts;
   for (const ProgramGroup& group : summary.depths) {
     for (const size_t index : group.program_indexes) {
       const ProgramResult& result = report.result.programs[index];
       const ScheduleSettings& settings = report.run.programs[index].settings;
-      ++unfinished_count;
-      cpu_reader_count +=
+      const std::optional<int64_t> core_ms = estimate_next_length_core_ms(result);
+      ++counts.total_count;
+      counts.cpu_reader_count +=
           result.has_read_cpu_count && settings.cpu_count > kReducedCpuCount ? 1 : 0;
+      counts.max_switches =
+          std::clamp(result.completed_switches.value_or(0), 1U, counts.max_switches);
       if (result.completed_switches > 0U) {
-        ++covered_count;
-        if (!max_switches) max_switches = result.completed_switches;
-      } else if (settings.max_switch_step == 0 &&
-                 result.next_length_unexplored_count > 10 * kSuggestedSwitchStep &&
-                 estimate_next_length_core_ms(result) > deadline_ms) {
-        ++long_count;
+        ++counts.covered_count;
+      } else if (core_ms && *core_ms <= deadline_ms) {
+        ++counts.affordable_count;
+        counts.affordable_core_ms += *core_ms;
+      } else if (core_ms && settings.max_switch_step == 0 &&
+                 result.next_length_unexplored_count > 10 * kSuggestedSwitchStep) {
+        ++counts.long_count;
       }
     }
   }
-  if (max_switches) {
-    steps.push_back({fmt::format(
-        "To complete the unfinished programs, set --max-switches {}{}.", *max_switches,
-        covered_count == unfinished_count
-            ? ", which all of them have covered"
-            : fmt::format(" and a longer --deadline; {} of the {} got that far",
-                          format_count(covered_count), format_count(unfinished_count)))});
-  } else if (unfinished_count > 0) {
-    steps.push_back(
-        {"To complete the unfinished programs, set --max-switches 1 and a longer --deadline."});
+  return counts;
+}
+
+std::string describe_switch_limit(const UnfinishedCounts& counts) {
+  if (counts.covered_count == counts.total_count) {
+    return fmt::format(
+        "To complete the unfinished programs, set --max-switches {}, which all of them have "
+        "covered.",
+        counts.max_switches);
   }
-  if (cpu_reader_count > 0) {
+  std::string text = fmt::format("Set --max-switches 1, which {} of {} covered.",
+                                 format_count(counts.covered_count),
+                                 format_quantity(counts.total_count, "unfinished program"));
+  if (counts.affordable_count > 0) {
+    text += fmt::format(" The cheapest {} of the rest would take about {} of core time.",
+                        format_count(counts.affordable_count),
+                        format_duration(counts.affordable_core_ms));
+  }
+  return text;
+}
+
+void append_limit_steps(const RunReport& report, const RunSummary& summary, int64_t deadline_ms,
+                        std::vector<NextStep>& steps) {
+  const UnfinishedCounts counts = count_unfinished_programs(report, summary, deadline_ms);
+  if (counts.cpu_reader_count > 0) {
     steps.push_back(
         {fmt::format("Set --cpu-count {} to shrink the thread pools of {} that read the CPU count.",
-                     kReducedCpuCount, format_quantity(cpu_reader_count, "program"))});
+                     kReducedCpuCount, format_quantity(counts.cpu_reader_count, "program"))});
   }
-  if (long_count > 0) {
+  if (counts.total_count > 0) steps.push_back({describe_switch_limit(counts)});
+  if (counts.long_count > 0) {
     steps.push_back({fmt::format(
         "Shorten {} for which one switch takes over {} of core time, or set --max-switch-step {}.",
-        format_quantity(long_count, "program"), format_deadline_argument(deadline_ms),
+        format_quantity(counts.long_count, "program"), format_deadline_argument(deadline_ms),
         kSuggestedSwitchStep)});
   }
 }
