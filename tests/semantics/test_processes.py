@@ -4,9 +4,13 @@ import subprocess
 
 import pytest
 
+from semantics.batches import list_batch_indexes, list_batch_seeds
 from support.compiler import compile_program, compile_text
-from support.executors import explore_with_both_executors
+from support.executors import compare_executors, explore_with_both_executors
 from support.paths import PROGRAMS_DIRECTORY
+
+CALL_SEED_COUNT = 100
+MEMORY_SEED_COUNT = 3
 
 DEATH_TEST_SOURCE = """
 #include <gtest/gtest.h>
@@ -100,3 +104,30 @@ def test_death_is_expected_only_if_the_root_requires_it(client, tmp_path, body, 
     assert program["status"] == "complete"
     locations = [bug["location"].split()[0] for bug in program["bugs"]]
     assert locations == [f"program.c:{line}" for line in expected_lines]
+
+
+@pytest.mark.parametrize("batch_index", list_batch_indexes(1))
+def test_random_calls_agree_with_the_real_kernel(client, tmp_path, batch_index):
+    source = "fixtures/random_process_calls.c"
+    seeds = [str(batch_index * CALL_SEED_COUNT), str(CALL_SEED_COUNT)]
+    transcript = subprocess.check_output([compile_program(source, instrument=False), *seeds])
+    assert transcript.count(b"\n") > 100 * CALL_SEED_COUNT
+    (tmp_path / "transcript").write_bytes(transcript)
+    options = ["--executor", "replay", "--bound", 0, "--max-switches", 0, "--file", "transcript"]
+    command = [compile_program(source), *seeds, "transcript"]
+    client.run_command("run", *options, "--", *command, cwd=tmp_path, exit_codes=(0,))
+
+
+@pytest.mark.parametrize("batch_index", list_batch_indexes(1))
+def test_each_process_keeps_its_memory_in_both_executors(client, tmp_path, batch_index):
+    binary = compile_program("fixtures/random_process_memory.c")
+    seeds = list_batch_seeds(batch_index, MEMORY_SEED_COUNT)
+    limits = {"bound": 1, "max_switches": 1}
+    entries = [{"name": str(seed), "command": [binary, str(seed)], **limits} for seed in seeds]
+    comparison = compare_executors(client, tmp_path, entries)
+    for seed in seeds:
+        comparison.check_program(str(seed))
+        program = comparison.run.get_program(str(seed))
+        defects = {"data_race", "use_after_free"} if seed % 2 != 0 else set()
+        assert program["status"] == "complete"
+        assert {bug["kind"] for bug in program["bugs"]} - defects == {"exit_code"}, seed

@@ -83,6 +83,8 @@ enum class Service : uint8_t {
   // Ends the threads of the process `value`, apart from the caller, which acquires their clocks.
   kEndProcess,
   kLeaveProcess,  // Ends the caller, whose process has ended.
+  // The thread numbers of the process `value`, which has ended, are free for other children.
+  kRecycleProcess,
 
   // These end the schedule.
   kAssertion,  // `object` is the expression, `value` the file and `operand` the line.

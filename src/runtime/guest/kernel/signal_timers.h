@@ -9,7 +9,7 @@
 namespace heddle::runtime {
 
 // For the end of `process`.
-void disarm_timers(ProcessId process);
+void delete_timers(ProcessId process);
 
 // The signal information.si_signo is about to leave `pending_set`. If a timer has sent it, this
 // completes `information`. Returns whether another timer's instance of it stays in that set.

@@ -83,10 +83,14 @@ void apply_default_action(int signal, ProcessId process, bool is_from_other_proc
   __builtin_trap();
 }
 
-void add_pending_signal(uint64_t& pending, uint32_t signal) {
+// `pending` is a set of `process` or of one of its threads.
+void add_pending_signal(ProcessId process, uint64_t& pending, uint32_t signal,
+                        const SignalSource& source) {
   if (signal >= kFirstQueuedSignal && (pending & to_mask(signal)) != 0) {
     refuse_feature("several pending instances of a real-time signal");
   }
+  if ((pending & to_mask(signal)) == 0)
+    get_kernel_process(process).signal_sources[signal % kMaxSignal] = source;
   pending |= to_mask(signal);
   call_service(Service::kRelease, &pending);
 }
@@ -119,12 +123,6 @@ bool accepts_signal(ThreadId thread, int signal) {
           to_mask(signal)) != 0;
 }
 
-// Only the first source of a pending signal is kept.
-void note_source(ProcessId process, int signal, const SignalSource& source) {
-  SignalSource& pending = get_kernel_process(process).signal_sources[signal % kMaxSignal];
-  if (source.process_id != 0 && pending.process_id == 0) pending = source;
-}
-
 SignalSource describe_sender(ProcessId receiver, int code) {
   const ProcessId sender = get_current_process();
   return sender != receiver ? SignalSource{to_kernel_id(sender), code} : SignalSource{};
@@ -137,8 +135,7 @@ void post_signal(ThreadId thread, int signal, const SignalSource& source = {}) {
   if (!is_blocked && is_ignored(signal, target.process)) return;
   if (!is_blocked && get_action(signal, target.process)[0] == 0)
     return apply_default_action(signal, target.process, source.process_id != 0);
-  note_source(target.process, signal, source);
-  add_pending_signal(target.pending_signals, signal);
+  add_pending_signal(target.process, target.pending_signals, signal, source);
   if (thread == current_thread_id || !accepts_signal(thread, signal)) return;
   if (target.is_waiting || is_blocked) return wake_thread(thread);
   interrupt_thread(thread);
@@ -170,7 +167,9 @@ int signal_thread(int process_id, int thread_id, uint32_t signal) {
 
 // Like Linux, this prefers the main thread. Returns ThreadSet::kEnd if all threads block `signal`.
 ThreadId find_receiver(ProcessId process, int signal) {
-  ThreadId thread = find_process_thread(process, process);
+  if (process != 0 && find_unfinished_thread(process) == process && accepts_signal(process, signal))
+    return process;
+  ThreadId thread = find_process_thread(process);
   while (thread != ThreadSet::kEnd && !accepts_signal(thread, signal))
     thread = find_process_thread(process, thread + 1);
   return thread;
@@ -187,8 +186,7 @@ void post_to_receiver(ProcessId process, ThreadId receiver, int signal,
   // Only the threads of the kernel model block these two.
   if ((to_mask(signal) & kUnblockableSignals) != 0)
     return apply_default_action(signal, process, true);
-  note_source(process, signal, source);
-  add_pending_signal(get_kernel_process(process).pending_signals, signal);
+  add_pending_signal(process, get_kernel_process(process).pending_signals, signal, source);
 }
 
 int signal_processes(int selector, uint32_t signal) {

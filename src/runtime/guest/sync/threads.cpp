@@ -16,6 +16,7 @@
 #include "runtime/guest/kernel/core/kernel_process.h"
 #include "runtime/guest/kernel/core/kernel_thread.h"
 #include "runtime/guest/kernel/faults/crash_points.h"
+#include "runtime/guest/kernel/processes/processes.h"
 #include "runtime/guest/kernel/signals.h"
 #include "runtime/guest/kernel/thread_attributes.h"
 #include "runtime/guest/libc/glibc_internals.h"
@@ -235,8 +236,28 @@ void reset_thread(GuestThread& thread) {
   initialize_descriptor(to_address(descriptor), id, dynamic_thread_vector);
 }
 
+// The number `id` is from a process that has ended. Its heap goes on, but the listed free blocks
+// may be in memory that the process had inherited.
+void clear_recycled_thread(ThreadId id) {
+  GuestThread& thread = get_guest_thread(id);
+  const uint64_t random_counter = thread.random_counter;
+  clear_bytes(&thread, offsetof(GuestThread, heap));
+  thread.random_counter = random_counter;
+  clear_bytes(&thread.acquired_onces, sizeof thread.acquired_onces);
+  clear_bytes(&thread.keys, offsetof(KeyValues, values) + thread.keys.limit * sizeof(KeyValue));
+  clear_bytes(to_pointer(get_thread_pointer(id)), _thread_db_sizeof_pthread);
+  ThreadHeap& heap = thread.heap;
+  for (SizeClassState& state : heap.classes)
+    state = {.created_slot_count = state.created_slot_count};
+  clear_bytes(&heap.libc_free_lists, sizeof heap.libc_free_lists);
+  heap.donor = {};
+  heap.unmapped_pages = {};
+  heap.cached_large_bytes = 0;
+}
+
 // The thread cannot start before the current step ends. Its start acquires the object `id`.
 GuestThread& create_thread(ThreadRole role, void* (*routine)(void*), void* argument) {
+  if (guest_process.has_forked) recycle_ended_processes();
   const ThreadId id =
       call_operation(OperationKind::kThreadCreate, nullptr, 0, static_cast<Word>(role));
   if (__libc_single_threaded != 0) {
@@ -245,6 +266,7 @@ GuestThread& create_thread(ThreadRole role, void* (*routine)(void*), void* argum
   }
   ++get_guest_thread().created_thread_count;
   get_guest_thread().heap.moved_bytes = 0;
+  if (get_kernel_thread(id).process == kNoProcess) clear_recycled_thread(id);
   GuestThread& thread = get_guest_thread(id);
   thread.id == id ? reset_thread(thread) : create_descriptor(id);
   thread.id = id;
@@ -291,6 +313,7 @@ ThreadId create_kernel_thread(ThreadRole role, void* (*routine)(void*), void* ar
 }
 
 void copy_current_thread(ThreadId child) {
+  if (get_kernel_thread(child).process == kNoProcess) clear_recycled_thread(child);
   const GuestThread& parent = get_guest_thread();
   GuestThread& thread = get_guest_thread(child);
   thread.id = child;

@@ -18,8 +18,10 @@ class CanonicalPages {
 
   // `page` must be inherited by `process`.
   uint64_t get_canonical_page(ProcessId process, uint64_t page) {
-    const auto [entry, is_new] = indexes_by_key_.try_emplace(
-        get_region(page) * ThreadSet::kEnd + process, real_regions_.size());
+    const auto [entry, is_new] =
+        indexes_by_key_.try_emplace(get_region(page) * (ProcessTable::kMaxForkCount + 1) +
+                                        processes_.get_serial_number(process),
+                                    real_regions_.size());
     if (is_new) real_regions_.push_back(get_region(page));
     return kFirstPage + entry->second * kPagesPerRegion + page % kPagesPerRegion;
   }

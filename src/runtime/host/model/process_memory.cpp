@@ -11,6 +11,24 @@ RangeList unite_ranges(RangeList ranges, RangeSpan others) {
   return merge_ranges(std::move(ranges));
 }
 
+uint64_t find_different_lines(const uint8_t* left, const uint8_t* right, uint64_t lines) {
+  uint64_t different_lines = 0;
+  for_each_bit(lines, [&](uint64_t line) {
+    if (!has_equal_bytes(left + line * kLineSize, right + line * kLineSize, kAllBits))
+      different_lines |= uint64_t{1} << line;
+  });
+  return different_lines;
+}
+
+bool is_in_thread_slots(const ThreadSet& threads, uint64_t address) {
+  return std::ranges::any_of(
+      std::array{kThreadAreas, kHeaps, kLibcHeaps, kHugePageHeaps, kAnonymousMappings},
+      [&](const ThreadRegion& region) {
+        return region.get_range().contains(address) &&
+               threads.contains(region.get_slot_index(address));
+      });
+}
+
 }  // namespace
 
 void ProcessMemory::add_inherited_range(AddressRange range, bool is_shared) {
@@ -42,7 +60,36 @@ void ProcessMemory::copy_process(ProcessId child, ThreadId area) {
 
 void ProcessMemory::end_process(ProcessId process) {
   processes_.end_process(process);
+  publish_own_pages(process);
+  undo_log_.modify(versions_[process]) = {};
   end_tracking_if_alone();
+}
+
+// Another process may get the stacks and heaps of `process`, which has ended. So each that has not
+// inherited them gets their last version.
+void ProcessMemory::publish_own_pages(ProcessId process) {
+  SwitchableMemory& memory = machine_.get_switchable_memory();
+  for (ProcessId other : processes_.get_running_processes()) {
+    auto destination = versions_[other].begin();
+    for (const auto& [page, saved_bytes] : versions_[process]) {
+      uint8_t* const other_bytes = (*destination).bytes;
+      ++destination;
+      const uint64_t address = page->page * kPageSize;
+      if (!is_in_thread_slots(processes_.get_threads(process), address) ||
+          processes_.is_inherited(other, address))
+        continue;
+      if (other == processes_.get_selected()) {
+        const uint8_t* bytes = memory.read_page(page->page);
+        memory.write_lines(page->page, saved_bytes,
+                           find_different_lines(bytes, saved_bytes, page->written_lines));
+      } else {
+        store_lines(
+            other_bytes,
+            process == processes_.get_selected() ? memory.read_page(page->page) : saved_bytes,
+            page->written_lines);
+      }
+    }
+  }
 }
 
 Inheritance ProcessMemory::find_inheritance(AddressRange range) const {
@@ -72,31 +119,29 @@ void ProcessMemory::add_version(ProcessId process, const SwitchedPage& page, con
   versions_[process].push_front(undo_log_, {&page, copy});
 }
 
-void ProcessMemory::switch_pages(ProcessId next) {
+void ProcessMemory::store_lines(uint8_t* version, const uint8_t* bytes, uint64_t lines) {
   using LineBytes = std::array<uint8_t, kLineSize>;
+  const bool is_new = undo_log_.is_new_allocation(version);
+  for_each_bit(find_different_lines(version, bytes, lines), [&](uint64_t line) {
+    auto& destination = *reinterpret_cast<LineBytes*>(version + line * kLineSize);
+    Line::load(bytes + line * kLineSize)
+        .store((is_new ? destination : undo_log_.modify(destination)).data());
+  });
+}
+
+void ProcessMemory::switch_pages(ProcessId next) {
   if (!processes_.get_running_processes().contains(next)) return;
   SwitchableMemory& memory = machine_.get_switchable_memory();
-  const bool is_previous_running =
-      processes_.get_running_processes().contains(processes_.get_selected());
-  auto previous = versions_[processes_.get_selected()].begin();
+  const UndoList<Version>& previous_versions = versions_[processes_.get_selected()];
+  auto previous = previous_versions.begin();
   for (const auto& [page, next_bytes] : versions_[next]) {
     const uint8_t* bytes = memory.read_page(page->page);
-    uint8_t* const saved_bytes = is_previous_running ? (*previous).bytes : nullptr;
-    uint64_t different_lines = 0;
-    for_each_bit(page->written_lines, [&, next_bytes = next_bytes](uint64_t line) {
-      const uint64_t offset = line * kLineSize;
-      if (!has_equal_bytes(bytes + offset, next_bytes + offset, kAllBits))
-        different_lines |= uint64_t{1} << line;
-      if (saved_bytes == nullptr || has_equal_bytes(bytes + offset, saved_bytes + offset, kAllBits))
-        return;
-      auto& saved_line = *reinterpret_cast<LineBytes*>(saved_bytes + offset);
-      Line::load(bytes + offset)
-          .store(
-              (undo_log_.is_new_allocation(saved_bytes) ? saved_line : undo_log_.modify(saved_line))
-                  .data());
-    });
-    if (different_lines != 0) memory.write_lines(page->page, next_bytes, different_lines);
-    if (is_previous_running) ++previous;
+    if (previous != previous_versions.end()) {
+      store_lines((*previous).bytes, bytes, page->written_lines);
+      ++previous;
+    }
+    if (const uint64_t lines = find_different_lines(bytes, next_bytes, page->written_lines))
+      memory.write_lines(page->page, next_bytes, lines);
   }
   processes_.set_selected(next);
   end_tracking_if_alone();

@@ -97,6 +97,9 @@ class ProcessMemory {
   };
 
   void add_version(ProcessId process, const SwitchedPage& page, const uint8_t* bytes);
+  // Copies `lines` of the page `bytes` to a version that is not selected.
+  void store_lines(uint8_t* version, const uint8_t* bytes, uint64_t lines);
+  void publish_own_pages(ProcessId process);
   void switch_pages(ProcessId next);
   void end_tracking_if_alone();
 
@@ -105,7 +108,8 @@ class ProcessMemory {
   ProcessTable& processes_;
   State state_;
   StableMap<SwitchedPage> pages_;
-  // By process. The lists of the running ones have the same pages, in the same order.
+  // By process. The lists of the running ones have the same pages, in the same order, and the
+  // others are empty.
   std::array<UndoList<Version>, kMaxThreadCount> versions_;
   // Of the next copy_process, which is in the same step.
   RangeList listed_private_ranges_;

@@ -67,11 +67,12 @@ bool is_sleep_ready(const Operation& /*operation*/) { return false; }
 // the old one's end happens before the creation.
 ThreadId choose_thread_number(SyncState& sync, ThreadId parent, ThreadRole role) {
   if (sync.thread_count < kMaxThreadCount) return sync.thread_count;
-  // A number stands for a stack and a heap, which belong to one process.
-  const ProcessId process = sync.processes.get_selected();
-  if (choose_process(sync, role, ThreadSet::kEnd) != process) return ThreadSet::kEnd;
-  const ThreadSet free_numbers =
-      (sync.released_threads & sync.processes.get_threads(process)) - sync.unfinished_threads;
+  // A number stands for a heap too. The leak check would take the blocks of a child for leaks.
+  const ProcessId process = choose_process(sync, role, ThreadSet::kEnd);
+  ThreadSet free_numbers = process != 0 ? sync.processes.get_recycled_threads() : ThreadSet();
+  if (process == sync.processes.get_selected())
+    free_numbers = free_numbers | ((sync.released_threads & sync.processes.get_threads(process)) -
+                                   sync.unfinished_threads);
   ThreadId first_free = ThreadSet::kEnd;
   for (ThreadId offset = 1; offset <= kMaxThreadCount; ++offset) {
     const ThreadId thread = (sync.last_created_thread + offset) % kMaxThreadCount;

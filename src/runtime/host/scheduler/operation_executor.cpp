@@ -19,6 +19,16 @@ Request make_fault_request(const Machine& machine, uint64_t address) {
           address};
 }
 
+// Returns null if `parent` can create a thread.
+const char* find_creation_refusal(SyncState& sync, ThreadId parent, ThreadRole role) {
+  const uint64_t fork_count = sync.processes.get_fork_count();
+  if (role == ThreadRole::kProcess && fork_count == ProcessTable::kMaxForkCount)
+    return "more than 16,383 forks";
+  if (choose_thread_number(sync, parent, role) != ThreadSet::kEnd) return nullptr;
+  return fork_count == 0 ? "more than 255 threads that are running or not yet joined"
+                         : "more than 255 threads and processes whose numbers are not free";
+}
+
 // An exchange may be meant as a store, so it does not count.
 bool reads_heap_pattern(const RequestHeader& header, Word value) {
   constexpr Word kPattern = ~Word{0} / UINT8_MAX * kUninitializedByte;
@@ -57,17 +67,14 @@ Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* st
     if ((request.operand & kDeferredExit) == 0) end_process(thread);
     return request.value;
   }
-  if (kind == OperationKind::kThreadCreate &&
-      choose_thread_number(sync, thread, static_cast<ThreadRole>(request.value)) ==
-          ThreadSet::kEnd) {
-    state_.end_schedule(
-        thread, {{.service = Service::kRefuse},
-                 to_address(sync.processes.get_threads(0).size() == kMaxThreadCount &&
-                                    request.value != static_cast<Word>(ThreadRole::kProcess)
-                                ? "more than 255 threads that are running or not yet joined"
-                                : "more than 255 threads and processes in a schedule that forks")});
-    return 0;
+  if (kind == OperationKind::kThreadCreate) {
+    if (const char* refusal =
+            find_creation_refusal(sync, thread, static_cast<ThreadRole>(request.value))) {
+      state_.end_schedule(thread, {{.service = Service::kRefuse}, to_address(refusal)});
+      return 0;
+    }
   }
+
   Operation operation{sync, thread, request, *suspended.object};
   if (size != 0 && !sync.machine.read_word(request.object, size, operation.state)) {
     state_.end_schedule(thread, make_fault_request(sync.machine, request.object));

@@ -31,6 +31,7 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
         return 0;
       }
       if (state_.is_detecting) state_.detector.check_ended_thread(thread);
+      release_object(thread);
       [[fallthrough]];
     case Service::kLeaveProcess:
       end_thread(thread);
@@ -40,6 +41,7 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
     case Service::kClassifyChild:
     case Service::kFindInheritance:
     case Service::kEndProcess:
+    case Service::kRecycleProcess:
       return execute_process_service(thread);
     case Service::kAssertion:
     case Service::kCrash:

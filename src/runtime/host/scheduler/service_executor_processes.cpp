@@ -31,6 +31,9 @@ Word ServiceExecutor::execute_process_service(ThreadId thread) {
       return static_cast<Word>(classify_child(thread, process));
     case Service::kFindInheritance:
       return static_cast<Word>(state_.process_memory.find_inheritance(range));
+    case Service::kRecycleProcess:
+      state_.processes.recycle_process(process);
+      return 0;
     default:
       end_process(thread, process);
       return 0;
@@ -53,8 +56,8 @@ ChildFailure ServiceExecutor::classify_child(ThreadId parent, ProcessId child) {
       hash_bytes(stack.data(), std::span(stack).size_bytes()) | 1;
   const bool is_expected =
       is_called_by_framework(stack) || std::ranges::count(death_rules->expected_sites, site) != 0;
+  state_.undo_log.set_membership(expected_deaths_, child, is_expected);
   if (!is_expected) return ChildFailure::kBug;
-  state_.undo_log.insert_thread(expected_deaths_, child);
   return site == death_rules->hidden_site ? ChildFailure::kHidden : ChildFailure::kExpected;
 }
 
@@ -74,11 +77,15 @@ void ServiceExecutor::end_process(ThreadId thread, ProcessId process) {
   for (ThreadId other : state_.processes.get_threads(process)) {
     if (other == thread) continue;
     if (sync.unfinished_threads.contains(other)) {
+      sync.happens_before.release_clock(other, sync.get_object(other).clock);
       cancel_request(other);
       end_thread(other);
     }
     sync.acquire_clock(thread, sync.get_object(other).clock);
   }
+  // A thread that gets one of these numbers reuses memory that all of them may have accessed.
+  for (ThreadId other : state_.processes.get_threads(process))
+    sync.happens_before.release_clock(thread, sync.get_object(other).clock);
   state_.process_memory.end_process(process);
 
   // A thread that fails after a signal or futex wake leaves the choice of the waiters pending.
@@ -101,7 +108,6 @@ void ServiceExecutor::cancel_request(ThreadId thread) {
 }
 
 void ServiceExecutor::end_thread(ThreadId thread) {
-  state_.sync.happens_before.release_clock(thread, state_.sync.get_object(thread).clock);
   state_.undo_log.modify(state_.sync.unfinished_threads).erase(thread);
   state_.spins.note_thread_end();
   state_.blocked.invalidate_threads(state_.blocked.get_threads());

@@ -12,6 +12,9 @@ namespace heddle::runtime {
 
 class ProcessTable {
  public:
+  // The forks of one schedule. A key has 14 bits for their serial numbers.
+  static constexpr uint64_t kMaxForkCount = (1 << 14) - 1;
+
   explicit ProcessTable(UndoLog& undo_log) : undo_log_(undo_log) {
     processes_[0].threads.insert(0);
   }
@@ -27,6 +30,11 @@ class ProcessTable {
   const ThreadSet& get_threads(ProcessId process) const { return processes_[process].threads; }
   const ThreadSet& get_selected_threads() const { return get_threads(get_selected()); }
   const ThreadSet& get_running_processes() const { return running_processes_; }
+  // The numbers that any child may take; see Service::kRecycleProcess.
+  const ThreadSet& get_recycled_threads() const { return recycled_threads_; }
+  uint64_t get_fork_count() const { return fork_count_; }
+  // Unlike its ID, this is unique within the schedule.
+  uint64_t get_serial_number(ProcessId process) const { return processes_[process].serial_number; }
   // As get_thread_area.
   ThreadId get_area(ThreadId thread) const { return thread - threads_[thread].area_distance; }
   RangeSpan get_inherited_ranges(ProcessId process) const {
@@ -43,15 +51,16 @@ class ProcessTable {
   uint64_t get_key(ProcessId process, uint64_t address) const {
     // The clocks of an annotated mutex have flags in the high bits of its address.
     return is_inherited(process, address % (uint64_t{1} << kKeyShift))
-               ? address | uint64_t{process} << kKeyShift
+               ? address | get_serial_number(process) << kKeyShift
                : address;
   }
   uint64_t get_key(uint64_t address) const { return get_key(get_selected(), address); }
 
-  // `thread` must be new, or must have been in `process` before.
+  // `thread` must be new or recycled, or must have been in `process` before.
   void add_thread(ProcessId process, ThreadId thread) {
     undo_log_.insert_thread(processes_[process].threads, thread);
-    undo_log_.modify(threads_[thread]).process = process;
+    undo_log_.erase_thread(recycled_threads_, thread);
+    undo_log_.modify(threads_[thread]) = {process};
   }
 
   // The first thread of `process` runs in the thread area `area`.
@@ -59,10 +68,16 @@ class ProcessTable {
     undo_log_.modify(threads_[process]).area_distance = process - area;
     undo_log_.modify(processes_[process].inherited_ranges) =
         store_ranges(inherited_ranges, undo_log_);
+    undo_log_.modify(processes_[process].serial_number) = ++undo_log_.modify(fork_count_);
     undo_log_.insert_thread(running_processes_, process);
   }
 
   void end_process(ProcessId process) { undo_log_.erase_thread(running_processes_, process); }
+
+  void recycle_process(ProcessId process) {
+    undo_log_.modify(recycled_threads_) = recycled_threads_ | get_threads(process);
+    undo_log_.modify(processes_[process].threads) = {};
+  }
 
  private:
   static constexpr int kKeyShift = 48;
@@ -70,6 +85,7 @@ class ProcessTable {
   struct Process {
     ThreadSet threads;
     RangeSpan inherited_ranges;
+    uint64_t serial_number;
   };
 
   struct alignas(8) Thread {
@@ -80,6 +96,8 @@ class ProcessTable {
   UndoLog& undo_log_;
   uint64_t selected_ = 0;
   ThreadSet running_processes_{{1}};
+  ThreadSet recycled_threads_;
+  uint64_t fork_count_ = 0;
   std::array<Thread, kMaxThreadCount> threads_{};
   std::array<Process, kMaxThreadCount> processes_{};
 };

@@ -9,6 +9,8 @@
 namespace heddle::runtime {
 
 inline constexpr uint32_t kSignalCount = 64;
+// As KernelThread::process, for a thread whose number is free; see recycle_ended_processes.
+inline constexpr ProcessId kNoProcess = kMaxThreadCount;
 
 // The kernel's struct sigaction starts with the handler and has four words.
 using SignalAction = std::array<uint64_t, 4>;
@@ -34,6 +36,8 @@ struct alignas(kPageSize) KernelProcess {
 
   ProcessId group;
   ProcessId session;
+  uint32_t fork_count;
+  uint32_t sibling_index;  // The parent's fork_count when it has forked this one.
   int next_timer_id;
   uint32_t membarrier_commands;  // Those for which it has registered.
   OrderingClock exit_clock;
@@ -65,7 +69,7 @@ inline bool has_thread_memory(ThreadId thread) {
 }
 
 // As find_unfinished_thread, among the threads of `process`.
-inline ThreadId find_process_thread(ProcessId process, ThreadId minimum) {
+inline ThreadId find_process_thread(ProcessId process, ThreadId minimum = 0) {
   ThreadId thread = find_unfinished_thread(minimum);
   while (thread != ThreadSet::kEnd && get_kernel_thread(thread).process != process)
     thread = find_unfinished_thread(thread + 1);

@@ -77,7 +77,7 @@ void apply_request(Inode& inode, FileLock request) {
 bool is_lock_cycle(ProcessId owner) {
   constexpr int kMaxChainLength = 10;
   for (int length = 0; length <= kMaxChainLength; ++length) {
-    ThreadId thread = find_process_thread(owner, owner);
+    ThreadId thread = find_process_thread(owner);
     while (thread != ThreadSet::kEnd &&
            !(get_kernel_thread(thread).is_waiting && get_kernel_thread(thread).awaited_lock_owner))
       thread = find_process_thread(owner, thread + 1);

@@ -69,7 +69,10 @@ FileMapping* find_mapping(AddressRange addresses) {
 
 FileMapping& add_mapping(const FileMapping& value) {
   auto* mapping = create_object<FileMapping>(value);
-  ++mapping->file->reference_count;
+  mapping->users = nullptr;
+  for (const MappingUser* user = value.users; user != nullptr; user = user->next)
+    mapping->add_user(user->process, *user->file);
+  if (value.users == nullptr) mapping->add_user(get_current_process(), *value.file);
   mapping->next_of_file = std::exchange(mapping->get_inode().mappings, mapping);
   mapping->next_of_thread = std::exchange(get_mapping_list(mapping->address), mapping);
   return *mapping;
@@ -78,7 +81,7 @@ FileMapping& add_mapping(const FileMapping& value) {
 void remove_mapping(FileMapping& mapping) {
   remove_node(mapping.get_inode().mappings, &mapping, &FileMapping::next_of_file);
   remove_node(get_mapping_list(mapping.address), &mapping, &FileMapping::next_of_thread);
-  mapping.file->drop_reference();
+  mapping.remove_user(*mapping.users);
 }
 
 void set_page_protection(const FileMapping& mapping, AddressRange offsets,

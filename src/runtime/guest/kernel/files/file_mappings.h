@@ -8,28 +8,45 @@
 
 namespace heddle::runtime {
 
+// A process that has a mapping, and the open file that this keeps.
+struct MappingUser {
+  ProcessId process;
+  OpenFile* file;
+  MappingUser* next;
+};
+
 struct FileMapping {
   Inode& get_inode() const { return *file->inode; }
   uint8_t* get_bytes(uint64_t offset) const { return to_pointer(address + offset - offsets.begin); }
   AddressRange get_addresses() const { return {address, address + offsets.size()}; }
   bool can_change_file() const { return is_shared && protection == PageProtection::kReadWrite; }
 
-  bool has_other_process() const {
-    return processes.size() != (processes.contains(get_current_process()) ? 1 : 0);
+  // Returns null if `process` does not have the mapping.
+  MappingUser* find_user(ProcessId process = get_current_process()) const {
+    MappingUser* user = users;
+    while (user != nullptr && user->process != process) user = user->next;
+    return user;
+  }
+  bool has_other_process() const { return users->next != nullptr || find_user() == nullptr; }
+  void add_user(ProcessId process, OpenFile& user_file) {
+    ++user_file.reference_count;
+    users = create_object<MappingUser>(process, &user_file, users);
+  }
+  void remove_user(MappingUser& user) {
+    remove_node(users, &user, &MappingUser::next);
+    user.file->drop_reference();
   }
 
-  OpenFile* file;
+  OpenFile* file;  // That of its first user.
   uint64_t address;
   AddressRange offsets;  // Whole pages.
   PageProtection protection;
   bool is_shared;
   // It is private, and is or was writable. Changes of the file's existing pages do not reach it.
   bool is_copy;
-  // The processes that have it. Unless it is a copy, they share its pages.
-  ThreadSet processes{};
-  OrderingClock
-      unmapping_clock{};    // Orders the last of those processes to unmap it after the others.
-  bool is_aliased = false;  // A real memory file backs it.
+  MappingUser* users = nullptr;     // Unless it is a copy, they share its pages.
+  OrderingClock unmapping_clock{};  // Orders its last user after the unmapping by the others.
+  bool is_aliased = false;          // A real memory file backs it.
   // The pages with PageProtection::kOutdated, or null. The parts of a split mapping share the set.
   OffsetSet* outdated_offsets = nullptr;
   OffsetSet* matching_offsets = nullptr;  // From outdate_private_pages to update_mappings.
@@ -52,7 +69,8 @@ void for_each_mapping(auto visit) {
   }
 }
 
-// These two update the lists of mappings and the file's reference count, and nothing else.
+// These two update the lists of mappings and the files' reference counts, and nothing else. If
+// `value` has no user, the current process becomes one.
 FileMapping& add_mapping(const FileMapping& value);
 void remove_mapping(FileMapping& mapping);
 

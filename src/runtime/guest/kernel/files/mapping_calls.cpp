@@ -173,14 +173,14 @@ void free_pages(const FileMapping& mapping) {
 
 // The pages stay until the last process has unmapped them.
 void unmap_in_process(FileMapping& mapping, ProcessId process) {
-  if (!mapping.processes.contains(process)) return;
-  mapping.processes.erase(process);
-
-  if (!mapping.processes.empty()) {
+  MappingUser* user = mapping.find_user(process);
+  if (user == nullptr) return;
+  if (mapping.users->next != nullptr) {
     if (mapping.can_change_file())
       publish_content_change(
           mapping.get_inode(),
           {.properties = kMappedStoreProperty, .old_size = mapping.get_inode().content.get_size()});
+    mapping.remove_user(*user);
     return mapping.unmapping_clock.release();
   }
   mapping.unmapping_clock.acquire();
@@ -262,7 +262,7 @@ FileMapping* find_joinable_mapping(const FileMapping& mapping) {
   if (!guest_process.has_forked || !mapping.can_change_file()) return nullptr;
   FileMapping* other = mapping.get_inode().mappings;
   while (other != nullptr && !(other->can_change_file() && other->offsets == mapping.offsets &&
-                               !other->processes.contains(get_current_process())))
+                               other->find_user() == nullptr))
     other = other->next_of_file;
   return other;
 }
@@ -275,11 +275,10 @@ int64_t create_mapping(FileMapping mapping, uint64_t flags,
   if (FileMapping* other = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == 0
                                ? find_joinable_mapping(mapping)
                                : nullptr) {
-    other->processes.insert(get_current_process());
+    other->add_user(get_current_process(), *mapping.file);
     return other->address;
   }
-  mapping.processes = {};
-  mapping.processes.insert(get_current_process());
+
   if (mapping.can_change_file()) watch_mapped_stores(inode);
   copy_from_mappings(inode, mapping.offsets);
   if (const int64_t error = allocate_pages(mapping, flags)) return error;
@@ -426,7 +425,8 @@ int64_t remap_memory(uint64_t address, uint64_t old_size, uint64_t new_size, int
   new_size = align_up(new_size, kPageSize);
   if (!begin_mapping_call({address, address + 1})) return kNotModelled;
   const FileMapping* mapping = find_mapping({address, address + 1});
-  if (mapping == nullptr) return -EFAULT;
+  const MappingUser* user = mapping != nullptr ? mapping->find_user() : nullptr;
+  if (user == nullptr) return -EFAULT;
   if (new_size == 0 || (old_size == 0 && !mapping->is_shared)) return -EINVAL;
   if ((flags & ~MREMAP_MAYMOVE) != 0) refuse_feature("mremap of a file to a fixed address");
   if (new_size <= old_size) {
@@ -440,6 +440,8 @@ int64_t remap_memory(uint64_t address, uint64_t old_size, uint64_t new_size, int
   moved.offsets.begin += address - std::exchange(moved.address, address);
   moved.offsets.end = moved.offsets.begin + new_size;
   moved.is_aliased = false;
+  moved.file = user->file;
+  moved.users = nullptr;
   if (flags != 0) {
     refuse_outdated_pages(moved);
     return move_mapping({address, address + old_size}, moved);
@@ -515,10 +517,10 @@ constinit const CallList kMappingCalls = kMappingTable;
 
 void inherit_mappings(ProcessId child) {
   for_each_mapping([&](FileMapping& mapping) {
-    const bool is_inherited = mapping.processes.contains(get_current_process());
-    if (is_inherited) mapping.processes.insert(child);
+    const MappingUser* user = mapping.find_user();
+    if (user != nullptr) mapping.add_user(child, *user->file);
     call_service(Service::kInheritPages, to_pointer(mapping.address), mapping.offsets.size(),
-                 is_inherited && mapping.is_copy ? 0 : 1);
+                 user != nullptr && mapping.is_copy ? 0 : 1);
   });
 }
 

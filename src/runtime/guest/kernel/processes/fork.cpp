@@ -40,6 +40,7 @@ void create_kernel_state(ProcessId child) {
   KernelProcess& process = get_kernel_process(child);
   process.parent = get_current_process();
 
+  process.sibling_index = parent.fork_count++;
   process.group = parent.group;
   process.session = parent.session;
   process.membarrier_commands = parent.membarrier_commands;
@@ -59,13 +60,14 @@ void create_kernel_state(ProcessId child) {
 
 int64_t fork_process(int* id_in_parent, int* id_in_child) {
   if (!has_modelled_files()) refuse_feature("fork outside `heddle run`");
+  if (guest_process.has_forked) recycle_ended_processes();
   const ProcessId child = call_operation(OperationKind::kThreadCreate, nullptr, 0,
                                          static_cast<Word>(ThreadRole::kProcess));
   if (guest_process.fork_refusal != nullptr) refuse_feature(guest_process.fork_refusal);
   guest_process.has_forked = true;
-  create_kernel_state(child);
   copy_current_thread(child);
-  for (ThreadId thread = 0; thread < child; ++thread) {
+  create_kernel_state(child);
+  for (ThreadId thread = 0, count = count_threads(); thread < count; ++thread) {
     if (!has_thread_memory(thread)) continue;
     get_kernel_process(child).inherited_threads.insert(thread);
     inherit_thread_memory(thread);

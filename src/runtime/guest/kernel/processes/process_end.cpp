@@ -20,6 +20,18 @@ void release_thread_files(ThreadId thread) {
   for (OpenFile* file : std::span(state.held_files).first(count)) file->drop_reference();
 }
 
+// Its arena, its ports and the mappings in its slot stay in use.
+void reset_kernel_thread(KernelThread& thread) {
+  thread.process = kNoProcess;
+  thread.command_files = nullptr;
+  thread.pending_signals = thread.awaited_signals = 0;
+  thread.saved_signal_mask.reset();
+  thread.awaited_lock_owner.reset();
+  thread.alternate_stack = {};
+  thread.is_interrupted = thread.is_before_call = thread.is_in_cancellation_point =
+      thread.is_resolving_name = false;
+}
+
 // init adopts them, and reaps them as soon as they end.
 void orphan_children(ProcessId parent) {
   for (const ThreadSet children = std::exchange(get_kernel_process(parent).children, {});
@@ -56,10 +68,10 @@ void terminate_process(ProcessId process, int wait_status) {
   state.wait_status = wait_status;
   note_hidden_change();
   call_service(Service::kEndProcess, nullptr, process);
-  for (ThreadId thread = process, count = count_threads(); thread < count; ++thread) {
+  for (ThreadId thread = 1, count = count_threads(); thread < count; ++thread) {
     if (get_kernel_thread(thread).process == process) release_thread_files(thread);
   }
-  disarm_timers(process);
+  delete_timers(process);
   release_mappings(process);
   close_all_descriptors(process);
   state.exit_clock.release();
@@ -70,6 +82,32 @@ void terminate_process(ProcessId process, int wait_status) {
 void end_failed_process(ProcessId process, int signal) {
   terminate_process(process,
                     get_kernel_process(process).failure == ChildFailure::kHidden ? 0 : signal);
+}
+
+void recycle_ended_processes() {
+  // Until then, the search would only add inputs to the segment.
+  constexpr ThreadId kMinThreadCount = 128;
+  const ThreadId count = count_threads();
+  if (count < kMinThreadCount) return;
+  ThreadSet used_ids{{1}};
+  used_ids.insert(get_current_process());
+  for (ProcessId process : list_processes()) {
+    const KernelProcess& state = get_kernel_process(process);
+    for (const ProcessId id : {process, state.parent, state.group, state.session})
+      used_ids.insert(id);
+    if (state.state != KernelProcess::State::kRunning) continue;
+    for (ThreadId thread : state.inherited_threads)
+      used_ids.insert(get_kernel_thread(thread).process);
+  }
+  for (ThreadId thread = 1; thread < count; ++thread) {
+    const ProcessId process = get_kernel_thread(thread).process;
+    if (process == kNoProcess || used_ids.contains(process)) continue;
+    if (process == thread) {
+      clear_bytes(&get_kernel_process(process), sizeof(KernelProcess));
+      call_service(Service::kRecycleProcess, nullptr, process);
+    }
+    reset_kernel_thread(get_kernel_thread(thread));
+  }
 }
 
 void leave_ended_process() {

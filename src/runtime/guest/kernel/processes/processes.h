@@ -26,6 +26,10 @@ void end_failed_process(ProcessId process, int signal);
 // Returns only if the current process has not ended.
 void leave_ended_process();
 
+// Frees the thread numbers of the reaped processes that nothing refers to. It precedes the creation
+// of a thread or a process.
+void recycle_ended_processes();
+
 // The running processes and the zombies.
 ThreadSet list_processes();
 

@@ -16,15 +16,17 @@ namespace {
 constexpr uint32_t kCommonOptions =
     WNOHANG | WCONTINUED | WSTOPPED | __WNOTHREAD | __WCLONE | __WALL;
 
-// Returns the lowest zombie among the selected children of `parent`, 0 if they are all running, or
+// Returns the oldest zombie among the selected children of `parent`, 0 if they are all running, or
 // -ECHILD if there are none.
 int find_ended_child(ProcessId parent, int selector) {
   int result = -ECHILD;
   for (ProcessId child : get_kernel_process(parent).children) {
     if (!matches_selector(child, selector, parent)) continue;
-    if (get_kernel_process(child).state == KernelProcess::State::kZombie)
-      return static_cast<int>(child);
-    result = 0;
+    result = std::max(result, 0);
+    const KernelProcess& process = get_kernel_process(child);
+    if (process.state == KernelProcess::State::kZombie &&
+        (result == 0 || process.sibling_index < get_kernel_process(result).sibling_index))
+      result = static_cast<int>(child);
   }
   return result;
 }
