@@ -49,10 +49,9 @@ void CheckRunner::start_check() {
     if (!commands_.front().is_trial() && slot.start_check(execution_, on_done)) return;
   }
   const auto run_check = [this, on_done](const PinnedManifest& manifest) {
-    const auto timer = std::make_shared<SlotTimer>(environment_, options_.node_name, 0);
     scope_.run_blocking_task<CheckResult>(
-        [execution = execution_, environment = environment_, timer, manifest] {
-          return execution->run_on_new_executor({environment, timer}, *manifest);
+        [execution = execution_, environment = environment_, manifest] {
+          return execution->run_on_new_executor({environment}, *manifest);
         },
         on_done);
   };

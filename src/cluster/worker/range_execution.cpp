@@ -120,6 +120,7 @@ uint64_t ExecutorSession::get_cpu_time_since_us(uint64_t start_cpu_time_us) cons
 }
 
 ChunkStatistics ExecutorSession::add_timing(ChunkStatistics statistics) {
+  if (!timer) return statistics;
   const auto subtract = [](uint64_t left, uint64_t right) { return left - std::min(left, right); };
   ActivityTimes cpu_times;
   if (executor) {

@@ -18,7 +18,7 @@ namespace heddle {
 // A slot's executor, and what is known about it across ranges. One blocking task at a time uses it.
 struct ExecutorSession {
   std::shared_ptr<WorkerEnvironment> environment;
-  std::shared_ptr<SlotTimer> timer;
+  std::shared_ptr<SlotTimer> timer;    // Null for a check that runs beside the slots.
   std::unique_ptr<Executor> executor;  // If null, every schedule is blocked by `creation_error`.
   std::string creation_error;
 

@@ -14,8 +14,7 @@ constexpr int64_t kMaxUnixTimeMs = int64_t{1} << 45;
 
 bool is_plausible(const ChunkTiming& timing) {
   const auto is_short = [](uint64_t time_us) { return time_us / 1000 <= kMaxUnixTimeMs; };
-  return !timing.is_check && timing.end_unix_time_ms > 0 &&
-         timing.end_unix_time_ms <= kMaxUnixTimeMs &&
+  return timing.end_unix_time_ms > 0 && timing.end_unix_time_ms <= kMaxUnixTimeMs &&
          std::ranges::all_of(timing.times.times_us, is_short);
 }
 
@@ -46,6 +45,8 @@ void RunTimingBuilder::add_chunk(const ChunkHeader& header) {
     is_execution(activity) ? spread_time(activity, time_us, execution_start_ms, end_ms)
                            : spread_time(activity, time_us, start_ms, execution_start_ms);
   }
+  // A check carries its slot's time since the previous chunk, but belongs to no phase.
+  if (timing.is_check) return;
 
   const auto [entry, is_new] = cores_.try_emplace({timing.worker_name, timing.slot_index});
   CoreTiming& core = entry->second.timing;

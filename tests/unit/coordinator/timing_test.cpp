@@ -57,6 +57,17 @@ TEST(TimingTest, GivesPercentilesOverCoresAndNamesTheLastOnes) {
   EXPECT_EQ(decode_run_result(encode_run_result({.timing = timing})).timing, timing);
 }
 
+TEST(TimingTest, CountsTheTimeOfACheckButNotItsEnd) {
+  RunTimingBuilder builder;
+  builder.add_chunk(make_timed_header("worker", 10'000, 1000));
+  ChunkHeader check = make_timed_header("worker", 13'000, 3000);
+  check.statistics.timing.is_check = true;
+  builder.add_chunk(check);
+  const RunTiming timing = builder.build_timing();
+  EXPECT_EQ(sum_activity_times(timing).get_total_us(), 4'000'000);
+  EXPECT_EQ(timing.last_range_end.last_ms, 10'000);
+}
+
 TEST(TimingTest, StaysSmallWithWrongClocks) {
   RunTimingBuilder builder;
   for (const int64_t end_ms : {int64_t{-5}, int64_t{3}, int64_t{1} << 41, INT64_MAX})
