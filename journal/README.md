@@ -5,6 +5,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 
 ## The night and its benchmarks
 
+- [Where the time goes: the night at a1b3f8c](night-a1b3f8c.md)
 - [Where the time goes: the night at e407710](night-e407710.md)
 - [A benchmark that predicts the night](night-benchmark.md)
 - [The whole night on many machines](whole-night.md)
