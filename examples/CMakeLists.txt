@@ -39,6 +39,9 @@ foreach(program IN ITEMS datagram_replication group_commit_log term_file)
   heddle_add_instrumented_program(examples ${program} faults/${program}.cpp)
 endforeach()
 
+heddle_add_instrumented_program(examples process_failover processes/failover.cpp)
+heddle_add_native_program(examples process_failover processes/failover.cpp)
+
 function(add_seeded_bug program bug)
   heddle_add_instrumented_program(examples ${program}_bug tests/${program}_test.cpp
     -DSEEDED_BUG=${bug})

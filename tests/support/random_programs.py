@@ -32,24 +32,24 @@ def make_random_case(seed, min_schedule_count=8, max_schedule_count=90):
 
 
 def _make_program(generator):
-    functions = [_make_block(generator, generator.randint(0, 2))]
+    functions = [make_block(generator, generator.randint(0, 2))]
     for function in range(1, generator.randint(2, 4)):
         parent = functions[0] if generator.random() < 0.7 else generator.choice(functions)
         creation_index = generator.randint(0, len(parent) // 2)
         parent.insert(creation_index, ("create", function))
         if generator.random() < 0.85:
             parent.insert(generator.randint(creation_index + 1, len(parent)), ("join", function))
-        functions.append(_make_block(generator, generator.randint(1, 3)))
+        functions.append(make_block(generator, generator.randint(1, 3)))
     return functions
 
 
-def _make_block(generator, size, depth=0, held_mutexes=frozenset()):
+def make_block(generator, size, depth=0, held_mutexes=frozenset()):
     statements = []
     free_mutexes = sorted(set(range(MUTEX_COUNT)) - held_mutexes)
     for _ in range(size):
         if free_mutexes and generator.random() < 0.35:
             mutex = generator.choice(free_mutexes)
-            body = _make_block(generator, 1, depth, held_mutexes | {mutex})
+            body = make_block(generator, 1, depth, held_mutexes | {mutex})
             statements += [("lock", mutex), *body]
             if generator.random() < 0.93:
                 statements.append(("unlock", mutex))
@@ -57,7 +57,7 @@ def _make_block(generator, size, depth=0, held_mutexes=frozenset()):
         statements.append(_make_atomic_operation(generator))
         if depth < 2 and generator.random() < 0.5:
             branches = [
-                _make_block(generator, generator.randint(0, 1), depth + 1, held_mutexes)
+                make_block(generator, generator.randint(0, 1), depth + 1, held_mutexes)
                 for _ in range(2)
             ]
             if generator.random() < 0.5:
