@@ -41,7 +41,8 @@ struct ThreadSet {
 
   uint32_t size() const {
     uint32_t count = 0;
-    for (uint64_t word : words) count += std::popcount(word);
+    // Without the instruction, popcount is a call.
+    for (uint64_t word : words) count += word != 0 ? std::popcount(word) : 0;
     return count;
   }
 

@@ -156,6 +156,21 @@ TEST_F(RaceFilterTest, MemoizedSegmentsHaveTheSuspectsOfTheirPages) {
   EXPECT_GT(std::ranges::min(counts_by_emptiness), 5000);
 }
 
+TEST_F(RaceFilterTest, SegmentWithIgnoredReadsRacesOnlyByItsWrites) {
+  const auto make_segment = [&](std::vector<PageAccess> accesses) {
+    SegmentAccesses segment{.individual = individual_accesses_.emplace_back(std::move(accesses))};
+    segment.summarize_accesses(0);
+    return segment;
+  };
+  const SegmentAccesses ignoring = make_segment(
+      {{kFirstPage, AccessKind::kRead, {1}}, {kFirstPage + 1, AccessKind::kWrite, {1}}});
+  const SegmentAccesses writing = make_segment(
+      {{kFirstPage, AccessKind::kWrite, {1}}, {kFirstPage + 1, AccessKind::kWrite, {1}}});
+  filter_.add_segment({1, happens_before_.get_time(1), false}, ignoring, true);
+  filter_.add_segment({2, happens_before_.get_time(2), false}, writing, false);
+  EXPECT_EQ(take_suspect_pages(filter_), std::set{kFirstPage + 1});
+}
+
 // The batches are long and the conflicts rare, so the filter builds both kinds of union.
 TEST_F(RaceFilterTest, WordAccessesHaveTheSuspectsOfTheirBytes) {
   std::array<int, 2> counts_by_emptiness{};

@@ -25,18 +25,19 @@ inline void ConflictingBytes::add_bytes(uint64_t page, const KindWords& kinds,
                                         const ByteSet& bytes) {
   Region& region = regions_[get_region(page)];
   const uint64_t pages = get_pages(region);
-  KindWords& lines = region.lines[page % kPagesPerRegion];
+  uint32_t& index = region.indexes[page % kPagesPerRegion];
   if ((pages & get_page_bit(page)) == 0) {
     region.generation = generation_;
     region.pages = pages | get_page_bit(page);
-    lines = KindWords{};
-    if (page_count_ == masks_.size()) masks_.emplace_back();
-    region.mask_indexes[page % kPagesPerRegion] = page_count_++;
+    index = lines_.size();
+    lines_.emplace_back();
+    if (index == masks_.size()) masks_.emplace_back();
   }
+  KindWords& lines = lines_[index].lines;
   // Each access conflicts with a plain write.
   const uint64_t old_lines = lines[static_cast<size_t>(AccessKind::kWrite)];
   lines |= kinds & bytes.lines;
-  KindWords* masks = masks_[region.mask_indexes[page % kPagesPerRegion]].masks;
+  KindWords* masks = masks_[index].masks;
   bytes.for_each_line([&](uint64_t line, uint64_t mask) {
     masks[line] = (masks[line] & -(old_lines >> line & 1)) | (kinds & mask);
   });
@@ -44,11 +45,11 @@ inline void ConflictingBytes::add_bytes(uint64_t page, const KindWords& kinds,
 
 inline bool ConflictingBytes::intersects(const Region& region, uint64_t page, AccessKind kind,
                                          const ByteSet& bytes) const {
-  const auto index = static_cast<size_t>(kind);
+  const uint32_t index = region.indexes[page % kPagesPerRegion];
+  const auto lane = static_cast<size_t>(kind);
   uint64_t common = 0;
-  for_each_bit(region.lines[page % kPagesPerRegion][index] & bytes.lines, [&](uint64_t line) {
-    common |= masks_[region.mask_indexes[page % kPagesPerRegion]].masks[line][index] &
-              bytes.get_mask(line);
+  for_each_bit(lines_[index].lines[lane] & bytes.lines, [&](uint64_t line) {
+    common |= masks_[index].masks[line][lane] & bytes.get_mask(line);
   });
   return common != 0;
 }

@@ -12,7 +12,7 @@ class ConflictingBytes {
  public:
   void clear() {
     ++generation_;
-    page_count_ = 0;
+    lines_.clear();
   }
   void add_access(const PageAccess& access);
 
@@ -26,8 +26,11 @@ class ConflictingBytes {
   struct Region {
     uint64_t generation;  // The other members are valid only if it is the current one.
     uint64_t pages;
-    std::array<uint32_t, kPagesPerRegion> mask_indexes;
-    KindWords lines[kPagesPerRegion];
+    std::array<uint32_t, kPagesPerRegion> indexes;  // In lines_ and masks_.
+  };
+
+  struct PageLines {
+    KindWords lines;
   };
 
   // Only those of the page's lines are valid.
@@ -43,8 +46,8 @@ class ConflictingBytes {
 
   RegionTable<Region> regions_;
   uint64_t generation_ = 1;
-  uint32_t page_count_ = 0;
-  std::vector<PageMasks> masks_;
+  std::vector<PageLines> lines_;
+  std::vector<PageMasks> masks_;  // It never shrinks.
 };
 
 }  // namespace heddle::runtime

@@ -205,6 +205,7 @@ void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, Address
 }
 
 void Detector::set_pages_freed(PageRange pages, bool is_freed) {
+  if (memory_.is_predicted()) return;
   canonical_pages_.for_each_part(
       {.page = pages.begin, .page_count = pages.size()},
       [&](const PageAccess& part) { filter_.set_pages_freed(part.get_pages(), is_freed); });

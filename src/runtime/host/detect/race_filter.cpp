@@ -31,14 +31,8 @@ void RaceFilter::add_segment(const Accessor& accessor, const SegmentAccesses& ac
   } else {
     freed_.add_segment(accesses);
   }
-  ignores_read_races ? add_writes(accessor, accesses) : log_->add_segment(accessor, accesses);
-}
-
-[[gnu::noinline]] void RaceFilter::add_writes(const Accessor& accessor,
-                                              const SegmentAccesses& accesses) {
-  accesses.for_each_access([&](const PageAccess& access) {
-    if (access.kind != AccessKind::kRead) log_->add_access(accessor, access);
-  });
+  if (ignores_read_races && !accesses.signature.has_writes()) return;
+  log_->add_segment(accessor, ignores_read_races ? accesses.get_writes() : accesses);
 }
 
 void RaceFilter::check_access(ThreadId thread, const PageAccess& access) {

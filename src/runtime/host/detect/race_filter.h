@@ -49,7 +49,6 @@ class RaceFilter {
   std::vector<PageGranules>& get_suspects() { return suspects_; }
 
  private:
-  void add_writes(const Accessor& accessor, const SegmentAccesses& accesses);
   void check_for_races(const Accessor& accessor, std::span<const PageAccess> accesses);
 
   UndoLog& undo_log_;

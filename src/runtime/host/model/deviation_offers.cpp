@@ -116,8 +116,13 @@ void DeviationOffers::set_store_steps(uint32_t older_store_step, uint32_t newer_
 void DeviationOffers::append_spans(std::vector<SwitchPointSpan>& spans) const {
   for (uint32_t kinds = child_kinds_; kinds != 0; kinds -= std::bit_floor(kinds)) {
     const size_t number = std::bit_width(kinds) - 1;
-    spans.emplace_back() = {step_, 1, child_indexes_[number], true,
-                            static_cast<ChoiceKind>(number)};
+    // A temporary span would be loaded right after its narrower stores, which stalls.
+    SwitchPointSpan& span = spans.emplace_back();
+    span.first_step = step_;
+    span.step_count = 1;
+    span.alternatives = child_indexes_[number];
+    span.is_preemption = true;
+    span.kind = static_cast<ChoiceKind>(number);
   }
 }
 

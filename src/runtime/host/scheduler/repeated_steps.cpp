@@ -6,6 +6,18 @@
 #include <utility>
 
 namespace heddle::runtime {
+namespace {
+
+void exclude_steps(const ExcludedSteps& part, std::vector<ExcludedSteps>& excluded) {
+  if (!excluded.empty() && excluded.back().steps.end == part.steps.begin &&
+      excluded.back().loop == part.loop) {
+    excluded.back().steps.end = part.steps.end;
+  } else {
+    excluded.push_back(part);
+  }
+}
+
+}  // namespace
 
 void StepSites::list_repeated_steps(std::span<LoopSteps> loops,
                                     std::vector<ExcludedSteps>& excluded) const {
@@ -13,6 +25,7 @@ void StepSites::list_repeated_steps(std::span<LoopSteps> loops,
   std::ranges::stable_sort(loops, {}, [](const LoopSteps& loop) { return loop.steps.begin; });
   tsl::robin_map<uint64_t, uint32_t, AddressHash> site_visit_counts;
   tsl::robin_map<uint64_t, uint32_t, AddressHash> object_visit_counts;
+  std::vector<StepRange> bursts;
   for (const LoopSteps& loop : loops) {
     const uint64_t key = (uint64_t{loop.phase} * ThreadSet::kEnd + loop.thread) << 32;
     // The counts only grow, so a repeated entry stays so.
@@ -30,18 +43,30 @@ void StepSites::list_repeated_steps(std::span<LoopSteps> loops,
       repeated_entries[repeated_count++ % repeated_entries.size()] = entry;
       return false;
     };
-    for (uint32_t step = loop.steps.begin; step < loop.steps.end; ++step) {
-      const Entry& entry = entries_[step];
-      if (entry.thread != loop.thread) continue;
-      if (keeps_step(entry)) continue;
-      if (!excluded.empty() && excluded.back().steps.end == step &&
-          excluded.back().loop == loop.loop) {
-        ++excluded.back().steps.end;
-      } else {
-        excluded.push_back({{step, step + 1}, loop.loop});
+    // The threads of a period have loops with the same steps.
+    if (bursts.empty() || bursts.front().begin != loop.steps.begin ||
+        bursts.back().end != loop.steps.end) {
+      bursts = list_bursts(loop.steps);
+    }
+    for (const StepRange& burst : bursts) {
+      if (entries_[burst.begin].thread != loop.thread) continue;
+      for (uint32_t step = burst.begin; step < burst.end;) {
+        const uint32_t begin = step;
+        while (step < burst.end && !keeps_step(entries_[step])) ++step;
+        if (step != begin) exclude_steps({{begin, step}, loop.loop}, excluded);
+        ++step;
       }
     }
   }
+}
+
+std::vector<StepRange> StepSites::list_bursts(StepRange steps) const {
+  std::vector<StepRange> bursts;
+  for (uint32_t begin = steps.begin, end = begin; begin < steps.end; begin = end) {
+    while (end < steps.end && entries_[end].thread == entries_[begin].thread) ++end;
+    bursts.push_back({begin, end});
+  }
+  return bursts;
 }
 
 bool remove_switch_points(std::vector<SwitchPointSpan>& spans, std::span<ExcludedSteps> excluded,

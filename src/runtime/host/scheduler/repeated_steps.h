@@ -71,6 +71,9 @@ class StepSites {
     bool operator==(const Entry&) const = default;
   };
 
+  // Divides `steps` at each thread switch.
+  std::vector<StepRange> list_bursts(StepRange steps) const;
+
   const uint32_t max_loop_iterations_;
   std::vector<Entry> entries_;
 };

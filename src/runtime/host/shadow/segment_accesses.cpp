@@ -41,6 +41,17 @@ void SegmentAccesses::summarize_accesses(ThreadId thread) {
   summarize_stack_accesses(thread);
 }
 
+const SegmentAccesses& SegmentAccesses::get_writes() const {
+  if (writes != nullptr) return writes->accesses;
+  writes = std::make_unique<Writes>();
+  for_each_access([&](const PageAccess& access) {
+    if (is_write_access(access.kind)) writes->individual.push_back(access);
+  });
+  writes->accesses.individual = writes->individual;
+  writes->accesses.summarize_accesses(0);
+  return writes->accesses;
+}
+
 void SegmentAccesses::summarize_stack_accesses(ThreadId thread) {
   for (const PageAccess& access : individual) {
     const uint64_t owner = kThreadAreas.get_slot_index(access.page * kPageSize);

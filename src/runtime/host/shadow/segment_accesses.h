@@ -22,6 +22,7 @@ class AccessSignature {
     words_ |=
         (kinds == static_cast<uint64_t>(access.kind)) & (access.page_count > 1 ? kAllBits : bit);
   }
+  bool has_writes() const { return (words_[1] | words_[3]) != 0; }
   void add_signature(const AccessSignature& other) { words_ |= other.words_; }
 
   // The result intersects the signature of each access that conflicts with one of this signature.
@@ -83,6 +84,11 @@ struct SegmentAccesses {
   std::span<const PageAccess> individual;
   BulkAccesses bulk;
 
+  struct Writes;
+  mutable std::unique_ptr<Writes> writes;  // Null until get_writes.
+
+  // Returns the writes alone, with a summary that serves only the AccessLog.
+  const SegmentAccesses& get_writes() const;
   // Computes the other members from `individual` and `bulk`.
   void summarize_accesses(ThreadId thread);
   // Computes only the members about other threads' stacks.
@@ -97,6 +103,11 @@ struct SegmentAccesses {
     bulk.for_each_access(visit);
     for (const PageAccess& access : individual) visit(access);
   }
+};
+
+struct SegmentAccesses::Writes {
+  SegmentAccesses accesses;
+  std::vector<PageAccess> individual;
 };
 
 }  // namespace heddle::runtime

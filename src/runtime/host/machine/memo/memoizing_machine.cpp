@@ -48,6 +48,9 @@ void MemoizingMachine::take_snapshot(Detector& detector, UndoLog& undo_log) {
   has_snapshot_ = true;
   process_pages_.replace_native_tracking();
   memory_.start_tracking(native_machine_.get_protections());
+  for (const auto& [pages, protection] : memory_.get_protections().get_entries()) {
+    protected_regions_.add_pages(pages);
+  }
   fixed_host_bytes_ = get_heap_bytes();
   discard_memory(kShadow);
 }
@@ -128,7 +131,7 @@ const SegmentResult& MemoizingMachine::run_part(const SegmentKey& key) {
     shared_cache_.export_entry(*entry, std::exchange(entry->usage.unexported_tick_count, 0));
   }
   if (const PageProtections& protections = memory_.get_protections();
-      !protections.get_entries().empty() &&
+      !protections.get_entries().empty() && protected_regions_.may_intersect(entry->footprint) &&
       (entry->inputs.has_forbidden_page(protections, false, exempt_pages) ||
        entry->outputs.has_forbidden_page(protections, true, exempt_pages))) {
     return request_replay("an access to unmapped or protected memory", result->context);
@@ -242,6 +245,7 @@ SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
 
 void MemoizingMachine::protect_pages(PageRange pages, PageProtection protection) {
   memory_.protect_pages(pages, protection);
+  if (protection != PageProtection::kReadWrite) protected_regions_.add_pages(pages);
   last_segment_.protection_change = {pages, protection};
 }
 

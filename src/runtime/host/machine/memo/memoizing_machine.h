@@ -5,6 +5,7 @@
 #include "runtime/host/machine/memo/cache_limits.h"
 #include "runtime/host/machine/memo/division_policy.h"
 #include "runtime/host/machine/memo/fusion_runner.h"
+#include "runtime/host/machine/memo/region_filter.h"
 #include "runtime/host/machine/memo/segment_cache.h"
 #include "runtime/host/machine/memo/segment_recorder.h"
 #include "runtime/host/machine/memo/shared_segment_cache.h"
@@ -158,6 +159,7 @@ class MemoizingMachine final : public Machine {
   const GranuleSet* watched_granules_ = nullptr;
   VersionedMemory memory_;
   VersionedProcessPages process_pages_{memory_, native_machine_.get_switchable_memory()};
+  RegionFilter protected_regions_;  // Of all schedules so far.
   SegmentParts parts_;
   SegmentRecorder recorder_{memory_, parts_};
   SegmentCache cache_;

@@ -115,11 +115,16 @@ struct alignas(kLineSize) SegmentOutline {
   uint64_t* last_written_value;
   const TrackedWrite* writes;
   uint32_t tracked_word_count;  // When `writes` was listed.
+  // Only for prefetching: the outline that came a few segments after this one last, and the
+  // summary's SegmentResult::memoized_accesses. Both may be null.
+  const SegmentOutline* later_outline;
+  const SegmentAccesses* stack_accesses;
+
+  // A prediction needs none of the other members.
+  const SegmentEntry* entry;  // Null once it is evicted.
   // These are listed at the ConflictFinder's first use of the segment, or at its eviction.
   mutable uint32_t accessed_part_count;
   mutable const AccessedPart* accessed_parts;
-  const SegmentOutline* successor;  // Of the segment that followed this one last, or null.
-  const SegmentEntry* entry;        // Null once it is evicted.
 
   struct Unlinker {
     void operator()(SegmentOutline* outline) const { outline->entry = nullptr; }

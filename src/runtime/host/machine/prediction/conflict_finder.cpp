@@ -9,6 +9,12 @@ constexpr int64_t kBudgetPerWindow = 1 << 14;
 constexpr int64_t kBudgetPerStep = 256;
 constexpr ptrdiff_t kPrefetchedStepCount = 3;
 
+void prefetch_outlines(std::span<const LoggedAccess> accesses) {
+  for (const LoggedAccess& access : accesses) {
+    if (access.kind == LoggedAccess::Kind::kSegment) prefetch_line(&access.outline->entry);
+  }
+}
+
 void prefetch_parts(std::span<const LoggedAccess> accesses) {
   for (const LoggedAccess& access : accesses) {
     if (access.kind != LoggedAccess::Kind::kSegment) continue;
@@ -211,6 +217,8 @@ bool ConflictFinder::check_window() {
   arena_.clear();
   budget_ = kBudgetPerWindow + kBudgetPerStep * std::ssize(window_);
   for (const WindowStep& step : window_) {
+    if (&window_.back() - &step >= 2 * kPrefetchedStepCount)
+      prefetch_outlines((&step)[2 * kPrefetchedStepCount].accesses);
     if (&window_.back() - &step >= kPrefetchedStepCount)
       prefetch_parts((&step)[kPrefetchedStepCount].accesses);
     if (step.is_swapped_with_earlier) compare_accesses(step);

@@ -20,6 +20,7 @@ enum CallTag : uint64_t {
   kValueTag = uint64_t{9} << 56,
   kAccessTag = uint64_t{10} << 56,
   kHighValueTag = uint64_t{11} << 56,
+  kPagesTag = uint64_t{12} << 56,
 };
 
 constexpr int kSizeShift = 48;
@@ -52,7 +53,7 @@ void PredictingMachine::continue_from_checkpoint(bool is_predicted) {
 void PredictingMachine::forget_schedules() {
   real_machine_.for_each_entry([](SegmentEntry& entry) { entry.outline.reset(); });
   certificates_ = decltype(certificates_)();
-  last_outline_ = nullptr;
+  last_outlines_ = {};
   step_log_.forget_saved_steps();
   words_.clear();
   answers_.clear();
@@ -167,11 +168,20 @@ inline const SegmentResult& PredictingMachine::run_real_segment(ThreadId thread,
   return result;
 }
 
-// A step mostly waits for memory, so the next two outlines are fetched during this one.
+// A step mostly waits for memory, so the later outlines and summaries are fetched in two stages.
 inline void PredictingMachine::link_outline(SegmentOutline& outline) {
-  if (last_outline_ != nullptr) last_outline_->successor = &outline;
-  last_outline_ = &outline;
-  if (outline.successor != nullptr) __builtin_prefetch(outline.successor->successor);
+  ++outline_count_;
+  SegmentOutline* earlier =
+      std::exchange(last_outlines_[outline_count_ % last_outlines_.size()], &outline);
+  if (earlier != nullptr && earlier->later_outline != &outline) earlier->later_outline = &outline;
+  prefetch_line(outline.later_outline);
+  const SegmentOutline* middle =
+      last_outlines_[(outline_count_ + last_outlines_.size() / 2) % last_outlines_.size()];
+  if (!is_predicted_ || middle == nullptr || middle->later_outline == nullptr) return;
+  const SegmentOutline& next = *middle->later_outline;
+  prefetch_bytes(next.summary, sizeof(SegmentResult) + kLineSize - 1);
+  if (next.stack_accesses != nullptr)
+    prefetch_bytes(&next.stack_accesses->other_owner_count, kLineSize + 1);
 }
 
 inline const SegmentResult& PredictingMachine::predict_segment(ThreadState& state) {
@@ -181,8 +191,6 @@ inline const SegmentResult& PredictingMachine::predict_segment(ThreadState& stat
   if (answer == nullptr) return kFailedPrediction;
   SegmentOutline& outline = *answer->segment.outline;
   link_outline(outline);
-  if (outline.successor != nullptr)
-    prefetch_bytes(outline.successor->summary, sizeof(SegmentResult));
   prefetch_bytes(answer + 8, 2 * kLineSize);  // Successive answers are mostly adjacent.
   if (outline.writes != nullptr) words_.apply_segment_writes(outline.writes, answer->key);
   state.last_result = &outline.summary->result;
@@ -230,6 +238,7 @@ SegmentOutline& PredictingMachine::get_outline(SegmentEntry& entry, const Segmen
         &arena_.store_object(SegmentOutline{.summary = &summary,
                                             .hash = summary.hash,
                                             .last_written_value = summary.last_written_value,
+                                            .stack_accesses = summary.result.memoized_accesses,
                                             .entry = &entry}));
   }
   return *entry.outline;
@@ -353,7 +362,13 @@ void PredictingMachine::note_checked_access(const PageAccess& access) {
   if (!is_active()) return;
   ThreadState& state = get_state();
   add_clock(state);
-  state.calls.add_hash(hash_access(access));
+  if (access.bytes.is_whole_page()) {
+    state.calls.add_words(
+        kPagesTag | uint64_t{access.page} << 8 | static_cast<uint64_t>(access.kind),
+        access.page_count);
+  } else {
+    state.calls.add_hash(hash_access(access));
+  }
   log_stack_access(access.get_bounds(), access.kind);
 }
 

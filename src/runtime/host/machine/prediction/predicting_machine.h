@@ -158,7 +158,8 @@ class PredictingMachine final : public Machine {
   bool is_recording_ = false;
   bool is_in_segment_ = false;
   bool is_in_query_ = false;
-  SegmentOutline* last_outline_ = nullptr;
+  std::array<SegmentOutline*, 4> last_outlines_{};  // A ring.
+  uint64_t outline_count_ = 0;
 
   ScheduleState schedule_{.thread_count = 1};
   std::array<ThreadState, kMaxThreadCount> threads_{};

@@ -191,8 +191,8 @@ bool TapeDifferences::intersects(const TapeEvent& input) const {
   }
   const std::span stack_pointers(to_pointer<uint64_t>(input.get_value()), input.get_argument());
   return std::ranges::any_of(stack_pointers, [&](uint64_t end) {
-    return (values_.get_lines((end - 1) / kPageSize) != 0 || end % kPageSize < sizeof end) &&
-           values_.intersects({end - sizeof end, end});
+    if (end % sizeof end != 0) return values_.intersects({end - sizeof end, end});
+    return get_bit_mask({end - sizeof end, sizeof end}) != 0;
   });
 }
 
