@@ -11,7 +11,7 @@ process there resets its connections instead of falling silent.
 
 ## The answer
 
-They hold; docs/operators/scaling.md has the figures. We rehearsed on 8 and 100 workers, then grew one cluster
+They hold; [the night at 021bbac](night-021bbac.md) has the figures. We rehearsed on 8 and 100 workers, then grew one cluster
 from 300 to 600, for about 280 core-hours in all. 1,000 workers ran only as processes on the 600
 machines. With faults, 100 workers took 3.7% longer than the lost cores explain, and 600 took 2.4%.
 

@@ -65,4 +65,4 @@ them. The benchmark's sender fell from 36 to 4 with the same setting; the runtim
 With 600 simulated workers, short runs made the night restart executors. A long program's demand is briefly low while the size of a range
 is unknown, and its idle slots then moved to an equivalent program. They now stay. The shortest piece also grew with the whole cluster, which lengthened a
 small run's tail, so each run may use an equal share of the grant rate. The two changes were measured only together;
-[the scaling page](../docs/operators/scaling.md#daytime-runs) has the waits. The test with unequal programs last ran before them, and started 1,944 executors against a limit of 1,200.
+[the night at 021bbac](night-021bbac.md#daytime-runs) has the waits. The test with unequal programs last ran before them, and started 1,944 executors against a limit of 1,200.

@@ -6,7 +6,7 @@
    profiles take?
 2. Do 1,000 machines still give throughput in proportion, now that most schedules cost under a millisecond?
 
-[Scaling](../docs/operators/scaling.md) has the figures. The answer to both is no, for the programs that matter.
+[The night at 021bbac](night-021bbac.md) has the figures. The answer to both is no, for the programs that matter.
 
 ## The projection was wrong
 
