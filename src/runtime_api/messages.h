@@ -299,6 +299,14 @@ struct Step {
   bool is_preemption = false;
 };
 
+// What a step of the kernel model does, if that is known.
+struct StepCall {
+  std::string name;       // Such as "fsync", or "read_resume" at the end of a wait.
+  std::string subject{};  // Its quoted paths or its descriptor.
+
+  void visit_fields(auto& visit) { visit(name, subject); }
+};
+
 // The high 64 bits of a 16-byte atomic object, before and after one step.
 struct HighWords {
   uint64_t step_index = 0;
@@ -389,6 +397,7 @@ struct ScheduleResult {
   std::string output;                // The end of stdout and stderr; Mode::kReplay only.
   std::vector<Step> steps;
   std::vector<Stack> step_stacks;       // Where each step's visible operation was called.
+  std::vector<StepCall> step_calls;     // One for each of `step_stacks`.
   std::vector<HighWords> high_words;    // With TraceDetail::kStepsAndStacks, by ascending step.
   std::vector<Deviation> deviations;    // With TraceDetail::kStepsAndStacks, by ascending step.
   uint32_t extended_step_count = 0;     // The steps in extended polling loops, which PCT skips.
@@ -412,7 +421,7 @@ struct ScheduleResult {
 
   void visit_fields(auto& visit) {
     visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks,
-          high_words, deviations, extended_step_count, restricted_loops, time_jumps,
+          step_calls, high_words, deviations, extended_step_count, restricted_loops, time_jumps,
           queried_name_mask, absent_paths, initial_state_hash, control_plan, control_fidelity,
           fault_notes, crash_state, missing_watched_addresses, failed_fork_site);
   }

@@ -95,6 +95,7 @@ void append_recovery(ScheduleResult& result, ScheduleResult recovery) {
   if (result.steps.size() != first_step) return;  // The trace has reached its limit, or is off.
   append_elements(result.steps, recovery.steps);
   append_elements(result.step_stacks, recovery.step_stacks);
+  append_elements(result.step_calls, recovery.step_calls);
   append_elements(result.high_words, recovery.high_words);
 }
 

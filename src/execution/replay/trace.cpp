@@ -83,9 +83,10 @@ TraceStep resolve_step(const runtime_api::ScheduleResult& result, size_t index,
   const runtime_api::Step& step = result.steps[index];
   const std::vector<Frame> frames = symbolizer.resolve_stack(result.step_stacks[index]);
   const std::string location = format_location(frames);
+  const runtime_api::StepCall& call = result.step_calls[index];
   return {.thread = step.thread,
-          .operation = get_operation_name(step.operation),
-          .object = describe_step_object(step, symbolizer),
+          .operation = call.name.empty() ? get_operation_name(step.operation) : call.name,
+          .object = call.name.empty() ? describe_step_object(step, symbolizer) : call.subject,
           .value = describe_step_value(step, find_high_words(result, index), symbolizer),
           .memory_order = get_memory_order_name(step),
           .location = location,
@@ -166,6 +167,7 @@ Trace capture_trace(const Program& program, const Prefix& prefix,
       process.run_schedule(prefix, runtime_api::TraceDetail::kStepsAndStacks);
   Trace trace{.record = builder.build_record(prefix, result), .output = result.output};
   result.step_stacks.resize(result.steps.size());
+  result.step_calls.resize(result.steps.size());
   for (size_t index = 0; index < result.steps.size(); ++index) {
     trace.steps.push_back(resolve_step(result, index, symbolizer));
   }

@@ -79,7 +79,7 @@ class StepTable {
     }
     for (const std::string& deviation : step.deviations) {
       text +=
-          format_row("", "", fmt::format("=== {} ===", deviation.substr(0, deviation.find(':'))));
+          format_row("", "", fmt::format("=== {} ===", deviation.substr(0, deviation.find(": "))));
     }
     std::string columns;
     for (ThreadId thread = 0; thread < step.thread; ++thread) {

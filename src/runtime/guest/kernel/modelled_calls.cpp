@@ -84,12 +84,16 @@ int64_t run_modelled_call(const SystemCall& call, bool is_direct_call) {
   do {
     KernelThread& thread = get_kernel_thread();  // A signal handler may have forked.
     thread.has_made_step = false;
+    thread.current_call = &call;
     const bool is_modelled = begin_call(model->scope, call.arguments, is_stream_write);
+    thread.current_call = nullptr;
     if (is_cancellable && get_guest_thread().cancellation.is_requested) pthread_testcancel();
     if (!is_modelled) return kNotModelled;
     thread.call_name = model->name;
     thread.is_direct_call = is_direct_call;
+    thread.current_call = &call;
     result = model->handler(call.arguments);
+    thread.current_call = nullptr;
     if (thread.has_made_step) result = end_model_segment(result);
     if (result == -ECANCELED) exit_if_cancelled(ECANCELED);
   } while (deliver_signals(result));

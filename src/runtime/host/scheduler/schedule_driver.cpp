@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "runtime/host/scheduler/call_description.h"
 #include "runtime/host/scheduler/control_tracker.h"
 #include "runtime/host/scheduler/ending.h"
 #include "runtime/host/scheduler/guided_sampler.h"
@@ -26,6 +27,7 @@ void execute_traced_step(Scheduler& scheduler, ThreadId thread, TraceDetail trac
   bool needs_high_words = false;
   if (trace_detail == TraceDetail::kStepsAndStacks) {
     result.step_stacks.push_back(scheduler.get_thread_stack(thread));
+    result.step_calls.push_back(describe_pending_call(scheduler, thread));
     needs_high_words = scheduler.get_thread(thread).request.header.size == sizeof(Word);
   }
   const runtime_api::Step step = scheduler.execute_step(thread);

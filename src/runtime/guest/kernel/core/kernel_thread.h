@@ -61,7 +61,8 @@ struct KernelThread {
   uint64_t saved_offset;           // Of the next bytes in its slot of kSavedFileBytes.
   PointerRoot* last_pointer_root;  // See held_pointers.h.
   const char* call_name;
-  CommandFiles* command_files;  // Null unless the current call is that of a command.
+  const SystemCall* current_call;  // For a trace. Null outside run_modelled_call.
+  CommandFiles* command_files;     // Null unless the current call is that of a command.
   uint64_t blocked_signals;
   uint64_t pending_signals;
   uint64_t awaited_signals;                   // By sigwait.

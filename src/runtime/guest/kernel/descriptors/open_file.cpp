@@ -282,6 +282,10 @@ OpenFile* find_file_or_path(int descriptor) {
   return files != nullptr ? files->find_file(descriptor) : nullptr;
 }
 
+const OpenFile* find_file_of_process(ProcessId process, int descriptor) {
+  return is_in_table(descriptor) ? get_table(process).files[descriptor] : nullptr;
+}
+
 OpenFile* find_file(int descriptor) {
   OpenFile* file = find_file_or_path(descriptor);
   return file != nullptr && file->kind != FileKind::kPath ? file : nullptr;
@@ -337,7 +341,6 @@ void check_descriptor_use(int descriptor, bool is_stream_write) {
 
 void begin_descriptor_step(int descriptor, bool is_stream_write) {
   if (!is_in_table(descriptor)) return begin_step(nullptr);
-  // A trace shows the object as descriptor_table plus the descriptor's number.
   if (!get_table().flags[descriptor].is_unscheduled)
     begin_step(to_pointer(to_address(&table) + descriptor));
   check_descriptor_use(descriptor, is_stream_write);
@@ -345,15 +348,19 @@ void begin_descriptor_step(int descriptor, bool is_stream_write) {
 
 void begin_wait_description() { begin_message(get_kernel_thread().call_name); }
 
-void describe_descriptor(int descriptor, const OpenFile& file) {
+std::string_view get_file_kind_name(FileKind kind) {
   static constexpr std::string_view kKindNames[] = {"path",   "file",   "directory", "device",
                                                     "output", "pipe",   "eventfd",   "timerfd",
                                                     "epoll",  "socket", "io_uring"};
+  return kKindNames[static_cast<int>(kind)];
+}
+
+void describe_descriptor(int descriptor, const OpenFile& file) {
   Message& message = get_kernel_thread().message;
   message.append_text(message.characters[message.size - 1] == ')' ? ", descriptor "
                                                                   : " on descriptor ");
   message.append_number(descriptor).append_text(" (");
-  message.append_text(kKindNames[static_cast<int>(file.kind)]).append_text(")");
+  message.append_text(get_file_kind_name(file.kind)).append_text(")");
 }
 
 }  // namespace heddle::runtime

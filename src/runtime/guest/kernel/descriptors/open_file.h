@@ -105,6 +105,7 @@ class FileReference {
 // These return null if `descriptor` is not open. The first also rejects one opened with O_PATH.
 OpenFile* find_file(int descriptor);
 OpenFile* find_file_or_path(int descriptor);
+const OpenFile* find_file_of_process(ProcessId process, int descriptor);  // For the host.
 
 // Returns the lowest free descriptor, now referring to `file`, or -EMFILE. Of `flags`, only
 // O_CLOEXEC matters. Calls on the descriptor are steps if `is_scheduled`.
@@ -126,6 +127,7 @@ void check_descriptor_use(int descriptor, bool is_stream_write = false);
 // Makes the step of a call on `descriptor`, if it has one, and checks the use.
 void begin_descriptor_step(int descriptor, bool is_stream_write = false);
 
+std::string_view get_file_kind_name(FileKind kind);
 // Starts the thread's message with the name of the current call.
 void begin_wait_description();
 // Adds text such as "descriptor 3 (pipe)" to it.
