@@ -72,12 +72,26 @@ def list_helper_programs(batch_index):
     return [{"command": [binary, seed], "bound": 1} for seed in list_batch_seeds(batch_index, 8)]
 
 
+def list_process_programs(batch_index):
+    binary = compile_program("fixtures/random_processes.c", **make_compile_options(batch_index % 8))
+    return [{"command": [binary, seed]} for seed in list_batch_seeds(batch_index, 10)]
+
+
+def list_stripe_programs(batch_index):
+    options = make_compile_options(batch_index % 8)
+    binary = compile_program("fixtures/random_lock_stripes.c", **options)
+    settings = {"bound": 1, "max_switches": 2, "max_switch_step": 12}
+    return [{"command": [binary, seed]} | settings for seed in list_batch_seeds(batch_index, 4)]
+
+
 FAMILIES = {
     "conflicts": list_conflict_programs,
     "library_calls": list_library_programs,
     "operations": list_operation_programs,
     "hidden_state": list_hidden_state_programs,
     "helpers": list_helper_programs,
+    "processes": list_process_programs,
+    "stripes": list_stripe_programs,
     "memory": list_memory_programs,
 }
 
