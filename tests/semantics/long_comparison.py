@@ -16,11 +16,18 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from semantics.batches import list_batch_seeds, make_compile_options
+from semantics.search_programs import generate_searches
 from support.client import Client, write_suite
-from support.compiler import compile_program
+from support.compiler import compile_program, write_source
 
-# The number of jobs and HEDDLE_JOB_MEMORY_MIB of each configuration of `auto`.
-CONFIGURATIONS = {"default": (1, 1024), "tiny_cache": (1, 8), "three_jobs": (3, 1024)}
+# The number of jobs, HEDDLE_JOB_MEMORY_MIB, and whether measured costs may select replays, for each
+# configuration of `auto`. Only those costs start a small tree from a checkpoint.
+CONFIGURATIONS = {
+    "default": (1, 1024, True),
+    "memoized": (1, 1024, False),
+    "tiny_cache": (1, 8, False),
+    "three_jobs": (3, 1024, False),
+}
 
 
 def list_conflict_programs(batch_index):
@@ -84,6 +91,12 @@ def list_stripe_programs(batch_index):
     return [{"command": [binary, seed]} | settings for seed in list_batch_seeds(batch_index, 4)]
 
 
+def list_search_programs(batch_index):
+    assembly = write_source(generate_searches(batch_index, function_count=60), "searches.s")
+    binary = compile_program("fixtures/generated_searches.c", assembly, flags=["-O2"])
+    return [{"command": [binary, batch_index], "bound": 0, "allow_uninstrumented": ["search_*"]}]
+
+
 FAMILIES = {
     "conflicts": list_conflict_programs,
     "library_calls": list_library_programs,
@@ -92,12 +105,18 @@ FAMILIES = {
     "helpers": list_helper_programs,
     "processes": list_process_programs,
     "stripes": list_stripe_programs,
+    "searches": list_search_programs,
     "memory": list_memory_programs,
 }
 
 
-def explore_suite(suite, executor, job_count, job_memory_mib):
-    """Returns the records by program, and the programs that diverged or are incomplete."""
+def explore_suite(suite, executor, job_count, job_memory_mib, compares_costs):
+    """Returns the records by program, the programs that diverged or are incomplete, and the number
+    of schedules that fell back to `replay`.
+    """
+    os.environ["HEDDLE_IGNORE_MEMOIZATION_COST"] = "1"
+    if compares_costs:
+        del os.environ["HEDDLE_IGNORE_MEMOIZATION_COST"]
     os.environ["HEDDLE_JOB_MEMORY_MIB"] = str(job_memory_mib)
     client = Client("--data-dir", suite.parent / "data")
     run = client.explore_suite(suite, ["--jobs", job_count, "--executor", executor])
@@ -111,20 +130,26 @@ def explore_suite(suite, executor, job_count, job_memory_mib):
         or program["status"] != "complete"
         or any("differs" in reason["cause"] for reason in program["statistics"]["fallback_reasons"])
     }
-    return records, failed_names
+    fallback_count = sum(
+        reason["schedule_count"]
+        for program in run.report["programs"]
+        for reason in program["statistics"]["fallback_reasons"]
+    )
+    return records, failed_names, fallback_count
 
 
 def compare_batch(family, batch_index):
     """Returns counts of what was compared, and prints each difference."""
-    os.environ["HEDDLE_IGNORE_MEMOIZATION_COST"] = "1"
     entries = FAMILIES[family](batch_index)
     entries = [{"name": f"program_{index}"} | entry for index, entry in enumerate(entries)]
     directory = Path(tempfile.mkdtemp(prefix=f"{family}_{batch_index}_"))
     suite = write_suite(directory / "suite.toml", entries)
-    expected, failed_names = explore_suite(suite, "replay", 1, 1024)
+    counts = Counter({f"{family} programs": len(entries)})
+    expected, failed_names, _ = explore_suite(suite, "replay", *CONFIGURATIONS["default"])
     failures = [("replay", name) for name in sorted(failed_names)]
     for configuration, resources in CONFIGURATIONS.items():
-        actual, failed_names = explore_suite(suite, "auto", *resources)
+        actual, failed_names, fallback_count = explore_suite(suite, "auto", *resources)
+        counts[f"fallbacks with {configuration}"] = fallback_count
         failed_names |= {name for name in {*expected, *actual} if actual[name] != expected[name]}
         failures += [(configuration, name) for name in sorted(failed_names)]
     for configuration, name in failures:
@@ -132,7 +157,7 @@ def compare_batch(family, batch_index):
     if not failures:
         shutil.rmtree(directory)
 
-    counts = Counter({f"{family} programs": len(entries), "failures": len(failures)})
+    counts["failures"] = len(failures)
     for records in expected.values():
         counts[f"{family} schedules"] += len(records)
         prefixes = " ".join(record["prefix"] for record in records)

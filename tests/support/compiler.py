@@ -64,12 +64,17 @@ def compile_program(*inputs, compiler="gcc", flags=("-O1",), output_name=None, i
     return output
 
 
-def compile_text(text, file_name="program.c", **options):
-    """Compiles the source `text` as `file_name`. `options` are those of compile_program."""
+def write_source(text, file_name):
+    """Returns the path of a file with `text`, which depends only on the arguments."""
     digest = hashlib.sha256(text.encode()).hexdigest()[:16]
     source = CACHE_DIRECTORY / f"source-{digest}" / file_name
     source.parent.mkdir(parents=True, exist_ok=True)
     partial_source = source.with_suffix(f".{os.getpid()}")
     partial_source.write_text(text)
     partial_source.rename(source)
-    return compile_program(source, **options)
+    return source
+
+
+def compile_text(text, file_name="program.c", **options):
+    """Compiles the source `text` as `file_name`. `options` are those of compile_program."""
+    return compile_program(write_source(text, file_name), **options)
