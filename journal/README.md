@@ -117,6 +117,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 
 - [Checking the promises under faults](fault-testing.md)
 - [Keeping the fault tests as strict as at e407710](fault-test-strictness.md)
+- [A first use of teams, pools, storage groups and the reports](first-use-of-teams-and-reports.md)
 - [The fault harness rejected a node whose disk failed while it started](fault-harness-failed-start.md)
 - [Tests that depended on timing](test-timing.md)
 - [Three reproducers whose triggers other fixes removed](reproducers-without-a-trigger.md)

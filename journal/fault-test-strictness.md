@@ -16,13 +16,17 @@ repairs that until the next change. So each race now has a fault pattern that ma
 | `reading_the_catalog_before_catch_up` | 0 of 200 | It also needs a coordinator that has read the catalog but has missed the run | 4 of those 25 |
 | `off_by_one_range_split` | 0 of 200 as liveness, 3 as P5 | Storage refuses the chunk, and the run now recovers through its retries | The refusal of a chunk that omits a record is a violation: 23 of seeds 1-40 |
 | `sealing_without_a_new_group` | its directed test passed | A background refresh found the conflict first, and the seal waited for the investigation | The test drops the listings until the seal has been attempted, and fails with the defect |
+| `repeating_a_drain` | seed 50; 40 minutes of other changes later, 0 of 200 | Few seeds drain and undo that | 4 of 25 seeds from 200,001 on, where many requests do |
 | Truncating a new leader's retries, for which seeds 1111 to 8762 are kept | 0 of the 7 seeds | The shifted sequence | A directed test already had that race. It is now an injected defect, which that test detects |
 
-Seeds 100,000 to 199,999 repeat one fault, whose phases last 4 to 12 s. Other seeds draw the same numbers as before, and 500 of the new ones pass.
+Seeds 100,000 to 199,999 repeat one fault, whose phases last 4 to 12 s. Other seeds draw the same numbers as before, and 500 of the new ones pass, as do 200 with many drains.
 The seven old seeds stay as ordinary seeds. Seeds 1,000,058 and 1,000,196 were not checked.
 
 Two attempts failed. Restarting the coordinators did not expose the catalog's defect (0 of 25), since a new coordinator does not finish reading the
 catalog in that state. Seeds that crash the first coordinator while schedules are blocked did not expose the truncation (0 of 40).
+
+In the last run of all 23, only `repeating_a_drain` was missed, and it was then repaired. `counting_a_divergent_subtree` and `counting_a_minority_write`
+were first detected by seeds 52 and 45, so they may be the next to be lost.
 
 A mutant takes about 50 CPU seconds to build, so the tests do not run `inject_defects.py`. Run it after a change of the storage nodes or coordinators.
 

@@ -19,7 +19,7 @@ from pathlib import Path
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
 BUILD_DIRECTORY = SOURCE_DIRECTORY / "build"
 # The seeds that CI runs must suffice.
-SEED_COUNTS_BY_FIRST_SEED = {1: 200, 100_001: 25, 10_000_001: 75}
+SEED_COUNTS_BY_FIRST_SEED = {1: 200, 100_001: 25, 200_001: 25, 10_000_001: 75}
 
 
 def run_compiler(command: list[str], output_path: Path) -> None:

@@ -31,6 +31,8 @@ bool has_pool(uint64_t seed) { return seed % 1'000'000 >= 500'000; }
 
 // Few of the other seeds read from a lagging minority and a node that has lost its disk.
 bool targets_catch_up(uint64_t seed) { return seed / 100'000 == 1; }
+// Few of them repeat a drain after it was undone, either.
+bool targets_drains(uint64_t seed) { return seed / 100'000 == 2; }
 
 SimulatedClusterOptions draw_cluster_options(uint64_t seed) {
   Simulation random(~seed);
@@ -68,6 +70,7 @@ class Scenario {
         changes_groups_(changes_groups(options.seed)),
         outgrows_first_group_(changes_groups_ && options.seed % 5 == 0),
         targets_catch_up_(targets_catch_up(options.seed)),
+        targets_drains_(targets_drains(options.seed)),
         ledger_(options.storage_count),
         cluster_(add_test_doubles(options)) {
     set_log_handler(std::bind_front(&Scenario::handle_log_event, this));
@@ -83,6 +86,7 @@ class Scenario {
     FaultInjector faults(cluster_, changes_groups_);
     if (has_pool_) faults.enable_worker_turnover();
     if (targets_catch_up_) faults.target_catch_up();
+    if (targets_drains_) workload.target_drains();
     workload.send_requests(simulation.draw_integer(20'000, 60'000));
     faults.stop_faults();
     if (outgrows_first_group_) outgrow_first_group();
@@ -198,6 +202,7 @@ class Scenario {
   const bool changes_groups_;
   const bool outgrows_first_group_;
   const bool targets_catch_up_;
+  const bool targets_drains_;
   std::set<uint32_t> drained_numbers_;
   uint64_t log_digest_ = 0;
   LedgerHistory ledger_;

@@ -29,6 +29,10 @@ def test_seeds_with_reads_before_catch_up_keep_the_promises(tmp_path):
     assert len(run_simulator(tmp_path, 100_001, 100_025)) == 25
 
 
+def test_seeds_with_many_drains_keep_the_promises(tmp_path):
+    assert len(run_simulator(tmp_path, 200_001, 200_025)) == 25
+
+
 def test_seeds_with_batches_keep_the_promises(tmp_path):
     assert len(run_simulator(tmp_path, 1_000_001, 1_000_040)) == 40
 

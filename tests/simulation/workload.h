@@ -14,6 +14,11 @@ class Workload {
   Workload(SimulatedCluster& cluster, LedgerHistory& ledger, bool has_many_programs);
   ~Workload() { simulation_.observe_call = nullptr; }
 
+  // Makes at least a third of the requests drain the first worker, or undo that.
+  void target_drains() {
+    enabled_requests_.insert(enabled_requests_.end(), 4, &Workload::toggle_drain);
+  }
+
   // Requests may fail as unavailable meanwhile.
   void send_requests(int64_t duration_ms);
   // Requires a cluster without faults. Every run must seal by itself. After a resume, its report
