@@ -413,6 +413,8 @@ struct ScheduleResult {
   ControlFidelity control_fidelity;
   std::vector<FaultNote> fault_notes;  // With TraceDetail::kStepsAndStacks.
   CrashState crash_state;              // If the schedule has ended with a crash or a power loss.
+  std::vector<ThreadId>
+      step_processes;  // For each of `step_stacks`, the first thread of its process.
   std::vector<uint64_t> missing_watched_addresses;  // For Session::watched_addresses.
   uint64_t failed_fork_site =
       0;  // If the failure of a child has ended the schedule; see DeathRules.
@@ -423,7 +425,7 @@ struct ScheduleResult {
     visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks,
           step_calls, high_words, deviations, extended_step_count, restricted_loops, time_jumps,
           queried_name_mask, absent_paths, initial_state_hash, control_plan, control_fidelity,
-          fault_notes, crash_state, missing_watched_addresses, failed_fork_site);
+          fault_notes, crash_state, missing_watched_addresses, failed_fork_site, step_processes);
   }
 };
 

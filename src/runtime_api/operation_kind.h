@@ -6,6 +6,9 @@
 
 namespace heddle::runtime_api {
 
+// The ID of main and of its process. Any other thread or process adds its number.
+inline constexpr int kVirtualProcessId = 1000;
+
 // The visible operations. The values enter fingerprints.
 enum class OperationKind : uint8_t {
   kThreadCreate,

@@ -131,3 +131,35 @@ def test_each_process_keeps_its_memory_in_both_executors(client, tmp_path, batch
         defects = {"data_race", "use_after_free"} if seed % 2 != 0 else set()
         assert program["status"] == "complete"
         assert {bug["kind"] for bug in program["bugs"]} - defects == {"exit_code"}, seed
+
+
+LOG_SOURCE = """#include <fcntl.h>
+#include <stdio.h>
+#include "test_processes.h"
+static int acknowledgements[2];
+static void append_record(void) {
+  const int file = open("log", O_WRONLY | O_APPEND);
+  if (write(file, "x", 1) == 1 && (!SYNCS || fsync(file) == 0)) send_byte(acknowledgements[1]);
+}
+int main(int count, char** arguments) {
+  if (count > 1) { assert(getchar() == EOF || receive_byte(open("log", O_RDONLY))); return 0; }
+  assert(pipe(acknowledgements) == 0);
+  const pid_t child = start_child(append_record);
+  close(acknowledgements[1]);
+  if (receive_byte(acknowledgements[0])) puts("acknowledged");
+  join_child(child);
+}"""
+
+
+@pytest.mark.parametrize("syncs, expected_kinds", [(1, []), (0, ["assertion"])])
+def test_power_loss_and_failed_calls_reach_a_child(client, tmp_path, syncs, expected_kinds):
+    (tmp_path / "log").touch()
+    entry = {
+        "command": [compile_text(LOG_SOURCE, flags=["-O1", f"-DSYNCS={syncs}"])],
+        "files": ["log"],
+        "faults": ["write", "sync", "crash", "power_loss"],
+        "recovery_arguments": ["recover"],
+    }
+    run = explore_with_both_executors(client, tmp_path, entry)
+    assert list_bug_kinds(run) == expected_kinds
+    assert any("write" in schedule.prefix for schedule in run.list_schedules())

@@ -254,3 +254,15 @@ def test_timeline_marks_the_threads_of_a_finding(
         browser.execute_script("return document.querySelectorAll('circle.failure').length")
         == blocked_count
     )
+
+
+def test_timeline_names_the_process_of_each_thread(browser, client, tmp_path):
+    program = compile_text(
+        '#include "test_processes.h"\nint main(void) { join_child(start_child(abort)); }'
+    )
+    path = tmp_path / "report.html"
+    path.write_text(client.run_command("run", "--format=html", "--", program).stdout)
+    browser.get(path.as_uri())
+    show_first_bug(browser)
+    labels = read_texts(browser, ".timeline-frame > svg text")
+    assert labels == ["main, pid 1000", "thread 1, pid 1001", "step"]

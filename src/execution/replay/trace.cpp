@@ -17,6 +17,17 @@ namespace {
 
 using runtime_api::OperationKind;
 
+int to_process_id(ThreadId first_thread) {
+  return runtime_api::kVirtualProcessId + static_cast<int>(first_thread);
+}
+
+// Only main can have a finding before its first step.
+int find_process_id(const runtime_api::ScheduleResult& result, ThreadId thread) {
+  size_t count = result.steps.size();
+  while (count != 0 && result.steps[count - 1].thread != thread) --count;
+  return to_process_id(count != 0 ? result.step_processes[count - 1] : 0);
+}
+
 std::string describe_address(uint64_t address, Symbolizer& symbolizer) {
   if (address == 0) return "";
   const std::string name = symbolizer.find_symbol_name(address);
@@ -34,8 +45,10 @@ std::string describe_number(uint64_t value, Symbolizer& symbolizer) {
 }
 
 std::string describe_step_object(const runtime_api::Step& step, Symbolizer& symbolizer) {
+  if (step.operation == OperationKind::kFork)
+    return fmt::format("process {} (thread {})", runtime_api::kVirtualProcessId + step.object,
+                       step.object);
   const bool names_thread = step.operation == OperationKind::kThreadCreate ||
-                            step.operation == OperationKind::kFork ||
                             step.operation == OperationKind::kThreadJoin ||
                             step.operation == OperationKind::kThreadCancel ||
                             step.operation == OperationKind::kWakeupChoice;
@@ -92,7 +105,8 @@ TraceStep resolve_step(const runtime_api::ScheduleResult& result, size_t index,
           .location = location,
           .function = location.empty() ? "" : find_user_frame(frames)->function,
           .is_forced = step.is_forced,
-          .is_preemption = step.is_preemption};
+          .is_preemption = step.is_preemption,
+          .process_id = to_process_id(result.step_processes[index])};
 }
 
 // Adds the sites of the first raw finding behind `finding`.
@@ -110,7 +124,8 @@ TraceFinding expand_finding(const Finding& finding, const runtime_api::ScheduleR
       std::vector<Frame> stack = symbolizer.resolve_stack(site.stack);
       std::erase_if(stack, [](const Frame& frame) { return frame.module == kRuntimeLibraryName; });
       expanded.sites.push_back({site.thread, site.description,
-                                describe_address(site.object, symbolizer), std::move(stack)});
+                                describe_address(site.object, symbolizer), std::move(stack),
+                                find_process_id(result, site.thread)});
     }
     expanded.summary = raw.message;
     break;
@@ -168,6 +183,7 @@ Trace capture_trace(const Program& program, const Prefix& prefix,
   Trace trace{.record = builder.build_record(prefix, result), .output = result.output};
   result.step_stacks.resize(result.steps.size());
   result.step_calls.resize(result.steps.size());
+  result.step_processes.resize(result.steps.size());
   for (size_t index = 0; index < result.steps.size(); ++index) {
     trace.steps.push_back(resolve_step(result, index, symbolizer));
   }

@@ -23,6 +23,7 @@ struct TraceStep {
   std::string function;
   bool is_forced = false;
   bool is_preemption = false;
+  int process_id = 0;                   // As getpid gives it.
   std::vector<std::string> deviations;  // An explanation of each one that the step takes.
 };
 
@@ -31,6 +32,7 @@ struct TraceSite {
   std::string description;
   std::string object;
   std::vector<Frame> stack;  // Innermost frame first.
+  int process_id = 0;
 };
 
 struct TraceFinding {

@@ -12,6 +12,7 @@ constexpr int kTraceFormatVersion = 1;
 Json convert_step(size_t index, const TraceStep& step) {
   return {{"index", index},
           {"thread", step.thread},
+          {"process", step.process_id},
           {"operation", step.operation},
           {"object", step.object},
           {"value", step.value},
@@ -32,6 +33,7 @@ Json convert_site(const TraceSite& site) {
                      {"module", frame.module}});
   }
   return {{"thread", site.thread},
+          {"process", site.process_id},
           {"description", site.description},
           {"object", site.object},
           {"location", format_location(site.stack)},

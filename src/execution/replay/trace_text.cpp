@@ -1,6 +1,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <sstream>
 #include <utility>
 
@@ -20,6 +22,15 @@ std::string format_step_action(const TraceStep& step) {
   return escape_terminal_text(text);
 }
 
+// The threads that have taken a step, by the ID of their process.
+using ProcessThreads = std::map<int, std::set<ThreadId>>;
+
+ProcessThreads list_process_threads(const std::vector<TraceStep>& steps) {
+  ProcessThreads processes;
+  for (const TraceStep& step : steps) processes[step.process_id].insert(step.thread);
+  return processes;
+}
+
 // A row has one action, which may extend over the columns to its right. That lets the columns
 // narrow as the thread count grows.
 class StepTable {
@@ -35,7 +46,7 @@ class StepTable {
   }
 
   std::string format_rows(const std::vector<StepDisplay>& display) const {
-    std::string text = format_header();
+    std::string text = format_processes() + format_header();
     for (size_t begin = 0, end = 0; begin < steps_.size(); begin = end) {
       end = begin + 1;
       if (display[begin] == StepDisplay::kShown) {
@@ -51,17 +62,38 @@ class StepTable {
 
  private:
   static constexpr size_t kMaxSourceWidth = 40;
+  static constexpr size_t kMinNamedWidth = 10;  // Of a column whose header is not abbreviated.
 
   std::string format_row(const std::string& index, const std::string& source,
                          const std::string& threads) const {
     return fmt::format("{:>{}}  {:<{}}  {}\n", index, index_width_, source, source_width_, threads);
   }
 
+  // A row above the threads' names or, if the columns are too narrow, a row for each process.
+  std::string format_processes() const {
+    const ProcessThreads processes = list_process_threads(steps_);
+    if (processes.size() <= 1) return "";
+    std::string text;
+    std::vector<std::string> labels(thread_count_);
+    for (const auto& [process_id, threads] : processes) {
+      std::string numbers;
+      for (const ThreadId thread : threads) {
+        numbers += fmt::format(" T{}", thread);
+        labels[thread] = fmt::format("pid {}", process_id);
+      }
+      text += format_row("", "", fmt::format("pid {}:{}", process_id, numbers));
+    }
+    if (thread_width_ < kMinNamedWidth) return text;
+    std::string row;
+    for (const std::string& label : labels) row += fmt::format("{:<{}}", label, thread_width_);
+    return format_row("", "", row.erase(row.find_last_not_of(' ') + 1));
+  }
+
   std::string format_header() const {
     std::string names;
     for (ThreadId thread = 0; thread < thread_count_; ++thread) {
       names.resize(thread * thread_width_, ' ');
-      names += fmt::format("{}{}", thread_width_ >= 10 ? "thread " : "T", thread);
+      names += fmt::format("{}{}", thread_width_ >= kMinNamedWidth ? "thread " : "T", thread);
     }
     return format_row("step", "source", names);
   }
@@ -112,7 +144,7 @@ std::string format_site_stack(std::vector<Frame> stack) {
   return text;
 }
 
-std::string format_trace_finding(const TraceFinding& entry) {
+std::string format_trace_finding(const TraceFinding& entry, bool names_processes) {
   const Finding& finding = entry.finding;
   std::string text =
       fmt::format("\n{}{}: {}\n", get_outcome_name(finding.kind),
@@ -121,7 +153,9 @@ std::string format_trace_finding(const TraceFinding& entry) {
   for (const TraceSite& site : entry.sites) {
     const std::string object = site.object.empty() ? "" : " (" + site.object + ")";
     text +=
-        fmt::format("  thread {}:{}{}\n{}", site.thread, site.description.empty() ? "" : " ",
+        fmt::format("  thread {}{}:{}{}\n{}", site.thread,
+                    names_processes ? fmt::format(" of process {}", site.process_id) : "",
+                    site.description.empty() ? "" : " ",
                     escape_terminal_text(site.description + object), format_site_stack(site.stack));
   }
   return text;
@@ -140,7 +174,9 @@ std::string format_trace_text(const Trace& trace, bool fold_steps) {
   std::istringstream lines(escape_terminal_lines(trace.output));
   for (std::string line; std::getline(lines, line);) text += fmt::format("  | {}\n", line);
 
-  for (const TraceFinding& finding : trace.findings) text += format_trace_finding(finding);
+  const bool names_processes = list_process_threads(trace.steps).size() > 1;
+  for (const TraceFinding& finding : trace.findings)
+    text += format_trace_finding(finding, names_processes);
   if (const auto& divergence = trace.record.divergence) {
     text += fmt::format("\ndivergence{}\n  expected: {}\n  actual:   {}\n",
                         divergence->step ? fmt::format(" at step {}", *divergence->step) : "",

@@ -15,6 +15,7 @@
 
 #include "runtime/guest/sanitizer/output_observer.h"
 #include "runtime/guest/sync/thread_state.h"
+#include "runtime_api/operation_kind.h"
 #include "search/schedule/settings.h"
 
 // Marks a function that replaces the one in libc, libstdc++, libatomic or libtsan.
@@ -26,8 +27,7 @@
 
 namespace heddle::runtime {
 
-// The ID of main and of its process. Any other thread or process adds its number.
-inline constexpr int kVirtualProcessId = 1000;
+using runtime_api::kVirtualProcessId;
 
 struct ThreadExitAction;
 

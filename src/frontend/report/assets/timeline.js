@@ -1,6 +1,7 @@
 // Draws a trace (the JSON of `heddle replay`) with a row per thread and a column per step.
 
 const TIMELINE_LABEL_WIDTH = 64;
+const PROCESS_LABEL_WIDTH = 76;
 const TIMELINE_MARGIN = 60;
 const TIMELINE_ROW_HEIGHT = 24;
 const TIMELINE_WIDTH = 920;
@@ -18,6 +19,17 @@ function describeStep(step) {
 function listMarkedSites(trace) {
   return trace.findings.filter(({ kind }) => [...BLOCKING_KINDS, ...MEMORY_KINDS].includes(kind))
     .flatMap(({ kind, sites }) => sites.map((site) => ({ kind, site })));
+}
+
+// Returns null if the trace has one process.
+function mapThreadsToProcesses(trace) {
+  const items = [...trace.steps, ...trace.findings.flatMap(({ sites }) => sites)];
+  if (new Set(items.map(({ process }) => process)).size <= 1) return null;
+  return new Map(items.map(({ thread, process }) => [thread, process]));
+}
+
+function nameThread(thread, processes) {
+  return `${thread ? `thread ${thread}` : "main"}${processes ? `, pid ${processes.get(thread)}` : ""}`;
 }
 
 function describeSite(kind, site) {
@@ -39,6 +51,7 @@ function createTimeline(trace) {
   const { steps } = trace;
   const threads = [...new Set([...steps, ...listMarkedSites(trace).map(({ site }) => site)].map(({ thread }) => thread))]
     .sort((left, right) => left - right);
+  const processes = mapThreadsToProcesses(trace);
   const columnWidth = Math.min(56, Math.max(10, TIMELINE_WIDTH / steps.length));
   const hasLabels = columnWidth >= MIN_LABELED_COLUMN_WIDTH;
   const getX = (column) => TIMELINE_MARGIN + (column + 0.5) * columnWidth;
@@ -93,18 +106,20 @@ function createTimeline(trace) {
   const height = labelY + (hasLabels ? labelHeight : 0);
   const attributes = { class: "timeline", width, height, role: "img", "aria-label": "Interleaving" };
   return createElement("div", { class: "timeline-frame" },
-    createSvgElement("svg", { width: TIMELINE_LABEL_WIDTH, height },
-      threads.map((thread) => createSvgElement("text", { x: 0, y: getY(thread) + 4 }, thread ? `thread ${thread}` : "main")),
+    createSvgElement("svg", { width: TIMELINE_LABEL_WIDTH + (processes ? PROCESS_LABEL_WIDTH : 0), height },
+      threads.map((thread) => createSvgElement("text", { x: 0, y: getY(thread) + 4 }, nameThread(thread, processes))),
       createSvgElement("text", { x: 0, y: numberY }, "step")),
     createElement("div", { class: "scroll", "data-failure-x": getX(findFailureColumn(trace)) },
       createSvgElement("svg", attributes, rows, bands, edges, markers, numbers)));
 }
 
-function createStepTable(steps) {
+function createStepTable(trace) {
+  const hasProcesses = mapThreadsToProcesses(trace) !== null;
   return createTable(
-    ["Step", "Thread", "Switch", "Operation", "Object", "Value", "Memory order", "Location"],
-    steps.map((step) => [
+    ["Step", ...(hasProcesses ? ["Process"] : []), "Thread", "Switch", "Operation", "Object", "Value", "Memory order", "Location"],
+    trace.steps.map((step) => [
       String(step.index),
+      ...(hasProcesses ? [String(step.process)] : []),
       String(step.thread),
       step.is_preemption ? createBadge("preemption", "warning") : step.is_forced && "free",
       ...[step.operation, step.object, step.value, step.memory_order, step.location].map(createCode),
@@ -138,7 +153,7 @@ function createTraceView(fullTrace, bug) {
         trace.deviation_count > 0 && ["; ", createElement("span", { class: "warning" }, "\u25c6"), " deviation"],
         foldedCount > 0 && `; dotted lines omit ${formatQuantity(foldedCount, "step")}`),
       listMarkedSites(trace).map(({ kind, site }) => createElement("p", { class: "site failure" }, describeSite(kind, site))),
-      createDetails("Steps", createStepTable(trace.steps)),
+      createDetails("Steps", createStepTable(trace)),
     ],
     sites.length > 0 && createDetails("Stacks", createElement("pre", {}, sites.map(formatSite).join("\n\n"))));
 }

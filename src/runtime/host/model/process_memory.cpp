@@ -45,6 +45,8 @@ void ProcessMemory::copy_process(ProcessId child, ThreadId area) {
   const RangeList inherited = subtract_ranges(
       unite_ranges(std::exchange(listed_private_ranges_, {}), real.private_ranges), excluded);
   processes_.start_process(child, area, inherited);
+  processes_.fill_view(heddle_process_view);
+  heddle_process_view.page_versions = versions_.data();
 
   std::vector<const SwitchedPage*> pages;
   for (const Version& version : versions_[processes_.get_selected()]) pages.push_back(version.page);

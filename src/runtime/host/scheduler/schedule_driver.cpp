@@ -29,6 +29,7 @@ void execute_traced_step(Scheduler& scheduler, ThreadId thread, TraceDetail trac
     result.step_stacks.push_back(scheduler.get_thread_stack(thread));
     result.step_calls.push_back(describe_pending_call(scheduler, thread));
     needs_high_words = scheduler.get_thread(thread).request.header.size == sizeof(Word);
+    result.step_processes.push_back(scheduler.get_sync_state().processes.get_process(thread));
   }
   const runtime_api::Step step = scheduler.execute_step(thread);
   if (needs_high_words && is_atomic_operation(step.operation)) {

@@ -108,6 +108,7 @@ class DebugRunner final : public SingleScheduleRunner<DebugMachine> {
 
  private:
   void stop_in_thread(ThreadId thread, void (*hook)(void*)) {
+    const ProcessMemory::Scope scope = scheduler_.enter_process(thread);
     machine_.call_hook(thread, scheduler_.get_thread(thread).context, hook);
   }
 };

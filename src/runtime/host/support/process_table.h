@@ -6,6 +6,7 @@
 #pragma once
 
 #include "runtime/abi/request.h"
+#include "runtime/host/support/debugger_hooks.h"
 #include "runtime/host/support/range_list.h"
 
 namespace heddle::runtime {
@@ -22,6 +23,10 @@ class ProcessTable {
   // The process whose memory is at the guest's addresses. During a step, it is the running one.
   ProcessId get_selected() const { return static_cast<ProcessId>(selected_); }
   bool is_child_selected() const { return selected_ != 0; }
+  void fill_view(ProcessView& view) const {
+    view.selected_process = &selected_;
+    view.thread_processes = threads_.data();
+  }
   // Only for ProcessMemory.
   void set_selected(ProcessId process) { undo_log_.modify(selected_) = process; }
 

@@ -31,6 +31,7 @@ bool NativeProcessPages::resolve_fault(uint64_t address) {
 void NativeProcessPages::track_writes(RangeSpan ranges, ProcessMemory& observer) {
   tracking_instance_ = this;
   observer_ = &observer;
+  heddle_process_view.is_tracking_writes = 1;
   for (const AddressRange& range : ranges) {
     mappings_.for_each_writable_part(range, [&](AddressRange part, int flags) {
       tracked_flags_.set_value(part, flags);
@@ -45,6 +46,7 @@ void NativeProcessPages::end_tracking() {
   written_pages_.clear();
   tracking_instance_ = nullptr;
   observer_ = nullptr;
+  heddle_process_view.is_tracking_writes = 0;
 }
 
 void NativeProcessPages::write_lines(uint64_t page, const uint8_t* bytes, uint64_t lines) {
