@@ -35,6 +35,7 @@ TEST(DeathTest, Passing) {
   EXPECT_DEATH(std::thread([] { throw std::runtime_error("text"); }).join(), "text");
   EXPECT_EQ(value, 1);
 }
+TEST(DeathTest, Surviving) { EXPECT_DEATH({}, ""); }
 TEST(DeathTest, Overflow) { EXPECT_DEATH(recurse(0), ""); }
 TEST(DeathTest, Racy) { EXPECT_DEATH(abort_if_thread_is_late(), ""); }
 """
@@ -64,7 +65,8 @@ def test_correct_program_passes_on_the_real_kernel(source):
 
 
 @pytest.mark.parametrize(
-    "case, expected_kinds", [("Passing", []), ("Overflow", []), ("Racy", ["exit_code"])]
+    "case, expected_kinds",
+    [("Passing", []), ("Overflow", []), ("Racy", ["exit_code"]), ("Surviving", ["exit_code"])],
 )
 def test_death_test_is_judged_by_its_parent(client, tmp_path, case, expected_kinds):
     flags = ["-O1", "-lgtest", "-lgtest_main"]

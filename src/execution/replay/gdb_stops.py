@@ -62,7 +62,7 @@ def load_process_memory(process: int | None) -> Iterator[None]:
         gdb.invalidate_cached_frames()
 
 
-class ApplyCommand(gdb.Command):
+class ApplyCommand(gdb.Command):  # type: ignore[misc]
     """Run a command in a thread, with the memory of its process.
 
     Usage: heddle-apply GDB_THREAD|all COMMAND
@@ -76,8 +76,8 @@ class ApplyCommand(gdb.Command):
     def invoke(self, argument: str, _is_from_terminal: bool) -> None:
         """Run the command for the text `argument`."""
         selector, _, command = argument.strip().partition(" ")
-        threads = sorted(gdb.selected_inferior().threads(), key=lambda thread: thread.num)
-        numbers = [thread.num for thread in threads if selector in ("all", str(thread.num))]
+        threads = gdb.selected_inferior().threads()
+        numbers = sorted(thread.num for thread in threads if selector in ("all", str(thread.num)))
         if not numbers or not command:
             raise gdb.GdbError("usage: heddle-apply GDB_THREAD|all COMMAND")
         for number in numbers:

@@ -217,6 +217,8 @@ struct SystemCall {
 // Bits of pthread_mutex_t's kind field, from glibc's pthreadP.h.
 inline constexpr int kMutexTypeMask = 3;  // NORMAL, RECURSIVE, ERRORCHECK or ADAPTIVE_NP.
 inline constexpr int kRobustMutexFlag = 16;
+// Only in the `value` of a request: the lock is a pthread_spinlock_t.
+inline constexpr int kSpinLockFlag = 32;
 
 // The first 32 bits of a lock, a semaphore or a condition variable that has been destroyed.
 inline constexpr uint32_t kDestroyedState = UINT32_MAX;

@@ -117,12 +117,12 @@ std::optional<int64_t> emulate_inherited_memory_call(const SystemCall& call) {
   if (!guest_process.has_forked) return std::nullopt;
   if (call.number == SYS_brk && call.arguments[0] != 0)
     refuse_feature("brk in a program that forks");
-  const bool changes_range = call.number == SYS_mprotect || call.number == SYS_mremap;
   const AddressRange range =
-      changes_range ? AddressRange{call.arguments[0],
-                                   call.arguments[0] +
-                                       std::max(align_up(call.arguments[1], kPageSize), kPageSize)}
-                    : get_discarded_range(call);
+      call.number == SYS_mremap
+          ? AddressRange{call.arguments[0],
+                         call.arguments[0] +
+                             std::max(align_up(call.arguments[1], kPageSize), kPageSize)}
+          : get_discarded_range(call);
   const Inheritance inheritance =
       is_valid_range(range) ? find_inheritance(range) : Inheritance::kNone;
   if (inheritance == Inheritance::kNone) return std::nullopt;
@@ -132,7 +132,7 @@ std::optional<int64_t> emulate_inherited_memory_call(const SystemCall& call) {
     return 0;
   }
   if (call.number != SYS_madvise || static_cast<int>(call.arguments[2]) == MADV_REMOVE) {
-    refuse_feature("mprotect, mremap, mmap or MADV_REMOVE on memory that a fork has inherited");
+    refuse_feature("mremap, mmap or MADV_REMOVE on memory that a fork has inherited");
   }
   if (!is_copied) return 0;
   call_service(Service::kDiscardPages, to_pointer(range.begin), range.size());

@@ -1,5 +1,6 @@
 // POSIX barriers. The first 32 bits count arrivals and the next 32 hold the thread count.
 
+#include "runtime/abi/process_sharing.h"
 #include "runtime/guest/host_calls.h"
 
 namespace heddle::runtime {
@@ -16,10 +17,13 @@ long get_thread_count(const pthread_barrier_t* barrier) {
 }  // namespace
 
 HEDDLE_EXPORT int pthread_barrier_init(pthread_barrier_t* barrier,
-                                       const pthread_barrierattr_t* /*attributes*/,
+                                       const pthread_barrierattr_t* attributes,
                                        unsigned thread_count) noexcept {
   if (thread_count == 0 || thread_count > INT32_MAX) return EINVAL;
   barrier->__align = static_cast<long>(thread_count) << 32;
+  int sharing = PTHREAD_PROCESS_PRIVATE;
+  if (attributes != nullptr) pthread_barrierattr_getpshared(attributes, &sharing);
+  set_process_sharing(barrier, kSharingOffset, sharing);
   return check_exclusive_use(barrier);
 }
 

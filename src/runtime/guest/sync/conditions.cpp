@@ -1,5 +1,6 @@
 // Condition variables.
 
+#include "runtime/abi/process_sharing.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/sync/cancellation.h"
 #include "runtime/guest/sync/locks.h"
@@ -71,8 +72,13 @@ HEDDLE_EXPORT int pthread_cond_broadcast(pthread_cond_t* condition) noexcept {
 HEDDLE_EXPORT int pthread_cond_init(pthread_cond_t* condition,
                                     const pthread_condattr_t* attributes) noexcept {
   clockid_t clock = CLOCK_REALTIME;
-  if (attributes != nullptr) pthread_condattr_getclock(check_array_read(attributes), &clock);
+  int sharing = PTHREAD_PROCESS_PRIVATE;
+  if (attributes != nullptr) {
+    pthread_condattr_getclock(check_array_read(attributes), &clock);
+    pthread_condattr_getpshared(attributes, &sharing);
+  }
   condition->__data = {.__wrefs = clock == CLOCK_MONOTONIC ? kMonotonicConditionFlag : 0};
+  set_process_sharing(condition, kSharingOffset, sharing);
   return check_exclusive_use(condition);
 }
 

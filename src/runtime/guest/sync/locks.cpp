@@ -2,6 +2,7 @@
 
 #include "runtime/guest/sync/locks.h"
 
+#include "runtime/abi/process_sharing.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 
 namespace heddle::runtime {
@@ -70,11 +71,14 @@ HEDDLE_EXPORT int pthread_mutex_init(pthread_mutex_t* mutex,
                                      const pthread_mutexattr_t* attributes) noexcept {
   int type = PTHREAD_MUTEX_NORMAL;
   int robustness = PTHREAD_MUTEX_STALLED;
+  int sharing = PTHREAD_PROCESS_PRIVATE;
   if (attributes != nullptr) {
     pthread_mutexattr_gettype(check_array_read(attributes), &type);
     pthread_mutexattr_getrobust(attributes, &robustness);
+    pthread_mutexattr_getpshared(attributes, &sharing);
   }
   mutex->__data = {.__kind = type | (robustness == PTHREAD_MUTEX_ROBUST ? kRobustMutexFlag : 0)};
+  set_process_sharing(mutex, kMutexSharingOffset, sharing);
   return check_exclusive_use(mutex);
 }
 
@@ -95,8 +99,13 @@ HEDDLE_EXPORT int pthread_mutex_consistent(pthread_mutex_t* mutex) noexcept {
 HEDDLE_EXPORT int pthread_rwlock_init(pthread_rwlock_t* lock,
                                       const pthread_rwlockattr_t* attributes) noexcept {
   int kind = PTHREAD_RWLOCK_DEFAULT_NP;
-  if (attributes != nullptr) pthread_rwlockattr_getkind_np(check_array_read(attributes), &kind);
+  int sharing = PTHREAD_PROCESS_PRIVATE;
+  if (attributes != nullptr) {
+    pthread_rwlockattr_getkind_np(check_array_read(attributes), &kind);
+    pthread_rwlockattr_getpshared(attributes, &sharing);
+  }
   lock->__data = {.__flags = static_cast<unsigned>(kind)};
+  set_process_sharing(lock, kLockSharingOffset, sharing);
   return check_exclusive_use(lock);
 }
 
@@ -159,7 +168,7 @@ HEDDLE_EXPORT int pthread_spin_trylock(pthread_spinlock_t* lock) noexcept {
 }
 
 HEDDLE_EXPORT int pthread_spin_unlock(pthread_spinlock_t* lock) noexcept {
-  return call_lock(OperationKind::kMutexUnlock, lock);
+  return call_operation(OperationKind::kMutexUnlock, lock, kStateSize, kSpinLockFlag);
 }
 
 }  // namespace heddle::runtime

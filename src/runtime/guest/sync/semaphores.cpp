@@ -2,6 +2,7 @@
 
 #include <semaphore.h>
 
+#include "runtime/abi/process_sharing.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/sync/cancellation.h"
 
@@ -15,19 +16,16 @@ int wait_for_semaphore(sem_t* semaphore, Wait wait) {
 
 }  // namespace
 
-HEDDLE_EXPORT int sem_init(sem_t* semaphore, int /*is_shared*/, unsigned value) noexcept {
+HEDDLE_EXPORT int sem_init(sem_t* semaphore, int is_shared, unsigned value) noexcept {
   if (value > SEM_VALUE_MAX) return report_through_errno(EINVAL);
   semaphore->__align = value;
+  set_process_sharing(semaphore, kSharingOffset, is_shared);
   return check_exclusive_use(semaphore);
 }
 
 HEDDLE_EXPORT int sem_destroy(sem_t* semaphore) noexcept {
   semaphore->__align = kDestroyedState;
   return check_exclusive_use(semaphore);
-}
-
-HEDDLE_EXPORT sem_t* sem_open(const char* /*name*/, int /*flags*/, ...) noexcept {
-  end_schedule(Service::kRefuse, "sem_open");
 }
 
 HEDDLE_EXPORT int sem_wait(sem_t* semaphore) { return wait_for_semaphore(semaphore, {}); }

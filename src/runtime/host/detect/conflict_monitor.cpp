@@ -16,9 +16,9 @@ void ConflictMonitor::add_instrumented_accesses(const RaceFilter::Accessor& acce
   }
 }
 
-bool ConflictMonitor::has_conflict() {
-  return std::ranges::any_of(filter_.get_suspects(), [](const PageGranules& suspect) {
-    return !is_in_system_library(suspect.pages.begin * kPageSize);
+bool ConflictMonitor::has_conflict(const CanonicalPages& pages) {
+  return std::ranges::any_of(filter_.get_suspects(), [&](const PageGranules& suspect) {
+    return !is_in_system_library(pages.get_real_page(suspect.pages.begin) * kPageSize);
   });
 }
 

@@ -3,6 +3,7 @@
 // the monitored accesses but not with each other.
 #pragma once
 
+#include "runtime/host/detect/canonical_pages.h"
 #include "runtime/host/detect/race_filter.h"
 
 namespace heddle::runtime {
@@ -15,13 +16,14 @@ class ConflictMonitor {
                   const std::vector<PageAccess>& segment_accesses)
       : filter_(undo_log, happens_before), segment_accesses_(segment_accesses) {}
 
-  void add_monitored_accesses(const RaceFilter::Accessor& accessor) {
-    filter_.add_accesses(accessor, segment_accesses_);
+  void add_monitored_accesses(const RaceFilter::Accessor& accessor, CanonicalPages& pages) {
+    filter_.add_accesses(accessor, pages.convert_accesses(segment_accesses_));
   }
+  // `accesses` have canonical addresses.
   void add_instrumented_accesses(const RaceFilter::Accessor& accessor,
                                  std::span<const PageAccess> accesses);
 
-  bool has_conflict();
+  bool has_conflict(const CanonicalPages& pages);
 
  private:
   RaceFilter filter_;

@@ -87,7 +87,7 @@ void Detector::add_segment(const Accessor& accessor, std::span<const PageAccess>
     }
     if (!filter_.get_suspects().empty()) collect_suspects();
   } else if (!ignores_reads) {
-    if (monitor_ != nullptr) monitor_->add_monitored_accesses(accessor);
+    if (monitor_ != nullptr) monitor_->add_monitored_accesses(accessor, canonical_pages_);
     filter_accesses(accessor, accesses);
   } else {
     // The writes of a segment include its frees, which are never ignored.
@@ -305,7 +305,8 @@ void Detector::filter_host_access(const Accessor& accessor, const PageAccess& ac
 }
 
 void Detector::filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses) {
-  if (monitor_ != nullptr) monitor_->add_instrumented_accesses(accessor, accesses);
+  if (monitor_ != nullptr)
+    monitor_->add_instrumented_accesses(accessor, canonical_pages_.convert_accesses(accesses));
   if (!memory_.is_predicted())
     filter_.add_accesses(accessor, canonical_pages_.convert_accesses(accesses));
   filter_stack_accesses(accessor.thread, accesses);

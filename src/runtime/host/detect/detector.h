@@ -50,6 +50,7 @@ class Detector {
   const GranuleSet& get_watched_granules() const { return watched_; }
   // Unless `handler` is null, it gets the watched accesses instead of the reporter.
   void divert_watched_accesses(AccessHandler handler) { access_handler_ = std::move(handler); }
+  const CanonicalPages& get_canonical_pages() const { return canonical_pages_; }
   // `monitor` then gets all accesses too.
   void attach_monitor(ConflictMonitor& monitor) { monitor_ = &monitor; }
 

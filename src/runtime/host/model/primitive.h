@@ -86,6 +86,10 @@ struct LockState {
 // Returns the number of the thread that `parent` creates next, or ThreadSet::kEnd if none is free.
 ThreadId choose_thread_number(SyncState& sync, ThreadId parent, ThreadRole role);
 
+// Returns a usage error if `operation` would have to wake a thread of another process, although its
+// object is not process-shared. Returns null otherwise.
+const char* find_private_wakeup(const Operation& operation, const ThreadSet& blocked_threads);
+
 // Moves `threads` from the waiters of `object` to the woken threads.
 void wake_threads(SyncState& sync, SyncObject& object, ThreadSet threads);
 

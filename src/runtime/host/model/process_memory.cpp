@@ -48,6 +48,7 @@ void ProcessMemory::copy_process(ProcessId child, ThreadId area) {
   processes_.fill_view(heddle_process_view);
   heddle_process_view.page_versions = versions_.data();
 
+  memory.lift_protections();
   std::vector<const SwitchedPage*> pages;
   for (const Version& version : versions_[processes_.get_selected()]) pages.push_back(version.page);
   std::ranges::reverse(pages);
@@ -58,11 +59,15 @@ void ProcessMemory::copy_process(ProcessId child, ThreadId area) {
   state.copied_ranges = store_ranges(unite_ranges(inherited, state.copied_ranges), undo_log_);
   state.shared_ranges =
       store_ranges(unite_ranges(real.shared_ranges, state.shared_ranges), undo_log_);
+  memory.restore_protections(processes_.get_selected(), child);
 }
 
 void ProcessMemory::end_process(ProcessId process) {
   processes_.end_process(process);
+  SwitchableMemory& memory = machine_.get_switchable_memory();
+  memory.lift_protections();
   publish_own_pages(process);
+  memory.restore_protections(processes_.get_selected(), processes_.get_selected());
   undo_log_.modify(versions_[process]) = {};
   end_tracking_if_alone();
 }
@@ -134,6 +139,7 @@ void ProcessMemory::store_lines(uint8_t* version, const uint8_t* bytes, uint64_t
 void ProcessMemory::switch_pages(ProcessId next) {
   if (!processes_.get_running_processes().contains(next)) return;
   SwitchableMemory& memory = machine_.get_switchable_memory();
+  memory.lift_protections();
   const UndoList<Version>& previous_versions = versions_[processes_.get_selected()];
   auto previous = previous_versions.begin();
   for (const auto& [page, next_bytes] : versions_[next]) {
@@ -146,6 +152,7 @@ void ProcessMemory::switch_pages(ProcessId next) {
       memory.write_lines(page->page, next_bytes, lines);
   }
   processes_.set_selected(next);
+  memory.restore_protections(next, next);
   end_tracking_if_alone();
 }
 

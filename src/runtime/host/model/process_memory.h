@@ -31,6 +31,10 @@ class SwitchableMemory {
   // earlier calls have covered its lines.
   virtual void track_writes(RangeSpan ranges, ProcessMemory& observer) = 0;
   virtual void end_tracking() = 0;
+  // The next two functions are called only between these two, or from note_write. `child` is a new
+  // copy of `selected`, or else equals it.
+  virtual void lift_protections() {}
+  virtual void restore_protections(ProcessId /*selected*/, ProcessId /*child*/) {}
   // Returns null if `page` is not mapped.
   virtual const uint8_t* read_page(uint64_t page) = 0;
   // `bytes` is a whole page, of which only `lines` are written.
@@ -58,6 +62,8 @@ class ProcessMemory {
 
   bool is_tracking() const { return !state_.copied_ranges.empty(); }
   Inheritance find_inheritance(AddressRange range) const;
+
+  RangeSpan get_copied_ranges() const { return state_.copied_ranges; }
 
   // The selected process is about to write to `lines` of `page`, which may be any page.
   void note_write(uint64_t page, uint64_t lines);

@@ -82,6 +82,11 @@ runtime_api::StepCall describe_pending_call(const Scheduler& scheduler, ThreadId
   if (!result.subject.empty()) return result;
   if (model->scope == CallScope::kDescriptor || model->scope == CallScope::kRelativePath) {
     result.subject = describe_descriptor(call->arguments[0]);
+  } else if (const auto id = static_cast<int>(call->arguments[0]);
+             (model->number == SYS_kill || model->number == SYS_wait4) && id > 0) {
+    result.subject = "process " + std::to_string(id);
+    if (model->number == SYS_kill)
+      result.subject += ", signal " + std::to_string(static_cast<int>(call->arguments[1]));
   } else if (model->number == SYS_mmap) {
     result.subject = describe_descriptor(call->arguments[4]);
   }

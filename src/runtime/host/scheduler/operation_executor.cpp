@@ -87,6 +87,8 @@ Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* st
   if (!is_atomic_operation(kind) && kind != OperationKind::kThreadStart) {
     sync.visibility.note_x86_barrier(thread, sync.deviations.get_step());
   }
+  if (!is_atomic_operation(kind) && sync.process_memory.is_tracking()) [[unlikely]]
+    operation.usage_error = find_private_wakeup(operation, state_.blocked.get_threads());
   const Primitive& primitive = get_primitive(kind);
   const bool is_blocked =
       operation.is_cancelled() || (primitive.is_ready != nullptr && !primitive.is_ready(operation));

@@ -132,7 +132,7 @@ class MonitoringRunner final : public SingleScheduleRunner<MonitoringMachine> {
 
  private:
   const char* find_refusal() {
-    if (monitor_.has_conflict()) {
+    if (monitor_.has_conflict(get_detector().get_canonical_pages())) {
       return "threads share memory through it without synchronization that Heddle can see";
     }
     const bool may_wait = machine_.has_hung_after_monitored_read() &&

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/guest/host_calls.h"
+#include "runtime/guest/state.h"
 #include "runtime_api/undeclared_paths.h"
 
 namespace heddle::runtime {
@@ -27,6 +28,12 @@ bool is_time_zone_rule(std::string_view path) {
   if (!path.starts_with(kDirectory)) return false;
   path.remove_prefix(kDirectory.size());
   return path == "GMT" || path.find_first_of("0123456789") < path.find('/');
+}
+
+// Before a death test, GoogleTest reads the number of threads from it, only to print a warning.
+bool is_framework_probe(std::string_view path) {
+  return guest_configuration.failure_formats != 0 && path.starts_with("/proc/1") &&
+         path.ends_with("/stat");
 }
 
 // The links of a process under /proc lead to ordinary files, such as those beside the executable.
@@ -74,7 +81,8 @@ void refuse_unless_absent(const Inode& directory, std::string_view path) {
   if (absolute_path.starts_with("../")) absolute_path.remove_prefix(2);
   const auto is_prefix = [&](std::string_view prefix) { return absolute_path.starts_with(prefix); };
   if (std::ranges::any_of(kAbsentPrefixes, is_prefix) ||
-      runtime_api::is_placeholder_path(absolute_path) || is_time_zone_rule(path)) {
+      runtime_api::is_placeholder_path(absolute_path) || is_time_zone_rule(path) ||
+      is_framework_probe(absolute_path)) {
     return;
   }
   if (is_optional_kernel_file(directory, absolute_path)) {

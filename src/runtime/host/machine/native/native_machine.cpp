@@ -90,6 +90,10 @@ void NativeMachine::set_system_call_result(const SystemCall& call, int64_t value
 
 void NativeMachine::handle_system_call() {
   const SystemCall call = *to_pointer<SystemCall>(result_.request.object);
+  if (process_pages_.emulate_protection_call(call)) {
+    snapshot_obstacle_ = "a change of memory mappings";
+    return set_system_call_result(call, 0, result_);
+  }
   SystemCallResult result = execute_system_call(call);
   if (result.refusal == nullptr && result.value >= 0 && !update_aliases(call, result.value)) {
     result.refusal = "unmapping more than 8 TiB of pages that have several mappings";

@@ -1,7 +1,9 @@
 // The SwitchableMemory of native code. It finds the first write to a page by making it read-only.
+// Each process has its own protections for inherited pages, which a switch exchanges too.
 #pragma once
 
-#include <tsl/robin_set.h>
+#include <map>
+#include <set>
 #include "runtime/host/machine/native/real_mappings.h"
 
 namespace heddle::runtime {
@@ -18,20 +20,35 @@ class NativeProcessPages final : public SwitchableMemory {
   // For the handler of SIGSEGV. Returns whether the instruction can now be repeated.
   static bool resolve_fault(uint64_t address);
 
+  // Returns false, and does nothing, unless `call` is a valid mprotect of inherited memory.
+  bool emulate_protection_call(const SystemCall& call);
+
   RealRanges list_real_ranges() override { return mappings_.list_ranges(protections_); }
   void track_writes(RangeSpan ranges, ProcessMemory& observer) override;
   void end_tracking() override;
+  void lift_protections() override;
+  void restore_protections(ProcessId selected, ProcessId child) override;
   const uint8_t* read_page(uint64_t page) override { return to_pointer(page * kPageSize); }
   void write_lines(uint64_t page, const uint8_t* bytes, uint64_t lines) override;
 
  private:
+  // By address, 1 + the PROT_ flags.
+  using FlagMap = IntervalMap<int>;
+
+  // Returns the PROT_ flags that the selected process has at `address`.
+  int get_flags(uint64_t address) const;
+  void apply_flags(AddressRange range, int flags);
+
   static NativeProcessPages* tracking_instance_;
 
   const PageProtections& protections_;
   RealMappings mappings_;
   ProcessMemory* observer_ = nullptr;
-  IntervalMap<int> tracked_flags_;  // By address, the PROT_ flags that a write restores.
-  tsl::robin_set<uint64_t, AddressHash> written_pages_;
+  std::set<uint64_t> written_pages_;
+  ProcessId selected_ = 0;
+  FlagMap initial_flags_;     // Of the copied ranges, and of all others that have had an mprotect.
+  RangeList changed_ranges_;  // By an mprotect in any process.
+  std::map<ProcessId, FlagMap> changed_flags_;
 };
 
 }  // namespace heddle::runtime

@@ -129,14 +129,14 @@ RealRanges RealMappings::list_ranges(const PageProtections& protections) {
   return ranges;
 }
 
-void RealMappings::for_each_writable_part(
-    AddressRange addresses, const std::function<void(AddressRange, int)>& visit) const {
+void RealMappings::for_each_part(AddressRange addresses,
+                                 const std::function<void(AddressRange, int)>& visit) const {
   for (const auto& [range, mapping] : mappings_.find_entries(addresses)) {
     if (addresses.begin < range.begin)
       visit({addresses.begin, range.begin}, PROT_READ | PROT_WRITE);
     const AddressRange part{std::max(addresses.begin, range.begin),
                             std::min(addresses.end, range.end)};
-    if ((mapping.protection_flags & PROT_WRITE) != 0) visit(part, mapping.protection_flags);
+    visit(part, mapping.protection_flags);
     addresses.begin = part.end;
   }
   if (addresses.size() != 0) visit(addresses, PROT_READ | PROT_WRITE);

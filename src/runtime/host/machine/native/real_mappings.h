@@ -19,10 +19,9 @@ class RealMappings {
   // `protections` are those of the kernel model.
   RealRanges list_ranges(const PageProtections& protections);
 
-  // Calls visit(range, its PROT_ flags) for the writable parts of `addresses`, which are among the
-  // ranges that a fork copies.
-  void for_each_writable_part(AddressRange addresses,
-                              const std::function<void(AddressRange, int)>& visit) const;
+  // Calls visit(range, its PROT_ flags) for the parts of `addresses`, as of the last list_ranges.
+  void for_each_part(AddressRange addresses,
+                     const std::function<void(AddressRange, int)>& visit) const;
 
  private:
   struct Mapping {
