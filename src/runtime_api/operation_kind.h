@@ -48,7 +48,7 @@ enum class OperationKind : uint8_t {
   kFileOperation,
   kTimerEvent,  // Only in a Step: a timer of the kernel model expires, or its setting has changed.
   kWakeupChoice,
-  kFork,  // Only in a Step: a kThreadCreate that creates a process.
+  kFork,  // A silent kThreadCreate follows, once libc has taken its locks.
 };
 
 inline const char* get_operation_name(OperationKind kind) {

@@ -111,6 +111,7 @@ struct alignas(kPageSize) GuestProcess {
   StartArguments start;
   ProcessOutput output;
   bool has_reused_thread_number;
+  bool has_fork_handlers;      // From pthread_atfork.
   bool has_forked;             // The process is a child, or has had one.
   const char* fork_refusal;    // Set once the process uses something that the model of fork lacks.
   bool has_checked_leaks;      // By __lsan_do_leak_check, which replaces the check at exit.

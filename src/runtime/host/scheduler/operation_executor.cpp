@@ -116,7 +116,10 @@ Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* st
   }
   if (size != 0 && state_.is_detecting && !is_plain_access(request.header))
     check_access(operation, old_state, time, clock);
-  if (step == nullptr) return reply;
+  if (step == nullptr) {
+    if (kind == OperationKind::kThreadCreate) add_thread(thread, static_cast<ThreadId>(reply));
+    return reply;
+  }
   time_.note_step(operation, has_effect, reply);
   if (loops_.note_step(operation, old_state, reply)) time_.note_waiting_loop();
   const Word stored_value = operation.older_state.value_or(operation.state);
@@ -128,8 +131,8 @@ Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* st
   if (kind == OperationKind::kThreadCreate) {
     step->object = static_cast<uint64_t>(reply);
     add_thread(thread, step->object);
-    if (request.value == static_cast<Word>(ThreadRole::kProcess))
-      step->operation = OperationKind::kFork;
+  } else if (kind == OperationKind::kFork) {
+    step->object = choose_thread_number(sync, thread, ThreadRole::kProcess);
   }
   return reply;
 }

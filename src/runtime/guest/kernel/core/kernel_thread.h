@@ -85,6 +85,7 @@ struct KernelThread {
   bool is_direct_call;            // The current read, write or close is not one of libc's streams.
   bool has_made_step;             // In the current call.
   bool is_waiting;
+  bool has_fork_step;  // It has made the step of a fork, and has not reached the system call.
   bool is_resolving_name;
   bool may_probe_ring;  // It has created an epoll instance, and libuv's probe has not followed yet.
   Message message;

@@ -8,11 +8,22 @@
 #include "runtime/guest/kernel/files/file_mappings.h"
 #include "runtime/guest/kernel/processes/processes.h"
 #include "runtime/guest/kernel/signals.h"
+#include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/sync/threads.h"
 
 namespace heddle::runtime {
 
 namespace {
+
+// glibc takes its locks between the last handler of pthread_atfork and the system call. A thread
+// that held them at its step would keep other threads from forking or opening a stream first.
+void begin_fork_step() {
+  if (get_kernel_thread().has_fork_step) return;
+  if (!has_modelled_files()) refuse_feature("fork outside `heddle run`");
+  if (guest_process.has_forked) recycle_ended_processes();
+  call_operation(OperationKind::kFork, nullptr, 0);
+  get_kernel_thread().has_fork_step = true;
+}
 
 void inherit_range(uint64_t begin, uint64_t size) {
   if (size != 0) call_service(Service::kInheritPages, to_pointer(begin), size);
@@ -59,10 +70,12 @@ void create_kernel_state(ProcessId child) {
 }  // namespace
 
 int64_t fork_process(int* id_in_parent, int* id_in_child) {
-  if (!has_modelled_files()) refuse_feature("fork outside `heddle run`");
-  if (guest_process.has_forked) recycle_ended_processes();
-  const ProcessId child = call_operation(OperationKind::kThreadCreate, nullptr, 0,
-                                         static_cast<Word>(ThreadRole::kProcess));
+  begin_fork_step();
+  get_kernel_thread().has_fork_step = false;
+  note_hidden_change();
+  const auto child = static_cast<ProcessId>(
+      heddle_call_host({.operation = OperationKind::kThreadCreate, .is_silent = true}, 0,
+                       static_cast<Word>(ThreadRole::kProcess), 0));
   if (guest_process.fork_refusal != nullptr) refuse_feature(guest_process.fork_refusal);
   guest_process.has_forked = true;
   copy_current_thread(child);
@@ -83,6 +96,19 @@ int64_t fork_process(int* id_in_parent, int* id_in_child) {
   if (id_in_child != nullptr) *id_in_child = to_kernel_id(child);
   deliver_signals(0);
   return 0;
+}
+
+HEDDLE_WRAPPER(int, fork, void) {
+  if (!guest_process.has_fork_handlers) begin_fork_step();
+  return HEDDLE_LIBC(fork)();
+}
+
+// The handler that is registered first prepares last.
+HEDDLE_WRAPPER(int, __register_atfork, void (*prepare)(), void (*resume_parent)(),
+               void (*start_child)(), void* library) {
+  if (!std::exchange(guest_process.has_fork_handlers, true))
+    HEDDLE_LIBC(__register_atfork)(begin_fork_step, nullptr, nullptr, nullptr);
+  return HEDDLE_LIBC(__register_atfork)(prepare, resume_parent, start_child, library);
 }
 
 void forbid_fork(const char* refusal) {

@@ -29,7 +29,7 @@ void reset_kernel_thread(KernelThread& thread) {
   thread.awaited_lock_owner.reset();
   thread.alternate_stack = {};
   thread.is_interrupted = thread.is_before_call = thread.is_in_cancellation_point =
-      thread.is_resolving_name = false;
+      thread.is_resolving_name = thread.has_fork_step = false;
 }
 
 // init adopts them, and reaps them as soon as they end.
