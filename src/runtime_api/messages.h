@@ -381,8 +381,8 @@ struct ScheduleSummary {
   bool is_reused = false;
   bool has_read_cpu_count = false;
   bool has_batched_atomics = false;
-  // Over a second has passed while threads worked, after all threads had once been blocked.
-  bool has_long_bursts = false;
+  // The time that has passed while threads worked, after all had once been blocked. It saturates.
+  uint16_t late_work_time_ms = 0;
   // The limit that has caused the first finding, unless the schedule's state was repeating.
   Limit exceeded_limit = kNoLimit;
   uint8_t approached_limits = 0;  // A mask of Limit values.

@@ -488,9 +488,9 @@ def test_race_with_the_expiry_of_an_old_lease_is_not_excused(client):
     assert run.exit_code != 0
 
 
-# The shorter work fits a burst of slow time, and so ends before the pipe is closed.
-@pytest.mark.parametrize(("row_count", "verdicts"), [(20_000, []), (100_000, ["blocked"])])
-def test_sigpipe_after_finite_work_is_no_bug(client, row_count, verdicts):
+# With more steps, the work ends under slow time before the pipe is closed.
+@pytest.mark.parametrize(("max_steps", "verdicts"), [(1_000_000, []), (50_000, ["blocked"])])
+def test_sigpipe_after_finite_work_is_no_bug(client, max_steps, verdicts):
     source = """
         static int descriptors[2];
         static void close_later(void) { sleep(5); close(descriptors[0]); }
@@ -501,10 +501,11 @@ def test_sigpipe_after_finite_work_is_no_bug(client, row_count, verdicts):
           start_thread(send_heartbeats);
           usleep(1000);
           static volatile int row;
-          for (; row < ROWS; pthread_mutex_unlock(&mutex)) { pthread_mutex_lock(&mutex); ++row; }
+          for (; row < 20000; pthread_mutex_unlock(&mutex)) { pthread_mutex_lock(&mutex); ++row; }
           write(descriptors[1], "x", 1);
-        }""".replace("ROWS", str(row_count))
-    assert list_verdicts(explore_source(client, source, "--max-switches", 0)) == verdicts
+        }"""
+    run = explore_source(client, source, "--max-switches", 0, "--max-steps", max_steps)
+    assert list_verdicts(run) == verdicts
 
 
 @pytest.mark.parametrize(

@@ -62,3 +62,15 @@ def test_loop_that_waits_for_a_time_keeps_its_short_slices(client):
     binary = compile_server("++log_level;", "!should_stop", "log_level < 50000")
     program = client.explore_program(binary, options=["--max-switches", 0]).get_program()
     assert (program["status"], program["bugs"]) == ("complete", [])
+
+
+def test_root_that_fails_after_little_work_time_gets_slow_time(client):
+    text = SERVER_TEXT.format(
+        work="line_count += 1 + log_level;", condition="index < 1500", check="event_count == 3"
+    )
+    binary = compile_text(
+        text.replace("event < 24", "event < 3")
+        .replace("tick < 24", "tick < 3")
+        .replace("150000", "110000")
+    )
+    assert client.explore_program(binary, options=["--max-switches", 0]).exit_code == 0

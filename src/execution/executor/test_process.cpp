@@ -12,6 +12,7 @@
 #include "execution/executor/memory_budget.h"
 #include "execution/executor/recovery_runner.h"
 #include "execution/executor/response_validation.h"
+#include "execution/executor/slow_time.h"
 #include "execution/program/suppressions.h"
 #include "execution/sandbox/process_activity.h"
 #include "runtime_api/snapshot_mismatch.h"
@@ -353,25 +354,22 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_batch(
   return run_starts(recovery_request);
 }
 
-// Work that takes long only under the default rules is finite, and no loop that waits for a time.
 ProgramImage::TimeScale TestProcess::choose_time_scale(const runtime_api::ScheduleResult* root) {
   const auto run_root = [&](bool has_slow_time) {
     TestProcess process(image_, runtime_api::Mode::kReplay, Start::kFirst);
     process.has_slow_time_ = has_slow_time;
     const runtime_api::BatchRequest request{.prefixes = {Prefix{}}};
-    const runtime_api::ScheduleResult result = std::move(
+    runtime_api::ScheduleResult result = std::move(
         (has_slow_time ? process.exchange_batch(request) : process.run_starts(request)).front());
     previous_cpu_seconds_ += process.get_cpu_seconds();
-    if (result.summary.status != runtime_api::ScheduleStatus::kFailed) return result.summary;
+    if (result.summary.status != runtime_api::ScheduleStatus::kFailed) return result;
     throw Error(ErrorCode::kUnavailable,
                 "schedule root could not run: " + escape_terminal_text(result.detail));
   };
-  using enum ProgramImage::TimeScale;
-  if (!(root != nullptr ? root->summary : run_root(false)).has_long_bursts) return kDefault;
-  const runtime_api::ScheduleSummary slow = run_root(true);
-  const bool has_ended = slow.status == runtime_api::ScheduleStatus::kExecuted &&
-                         !slow.reached_step_limit && slow.exceeded_limit == runtime_api::kNoLimit;
-  return has_ended && !slow.has_long_bursts ? kSlow : kDefault;
+  std::optional<runtime_api::ScheduleResult> own_root;
+  if (root == nullptr) root = &own_root.emplace(run_root(false));
+  return needs_slow_time(*root, [&] { return run_root(true); }) ? ProgramImage::TimeScale::kSlow
+                                                                : ProgramImage::TimeScale::kDefault;
 }
 
 std::vector<runtime_api::ScheduleResult> TestProcess::run_starts(

@@ -82,7 +82,7 @@ uint64_t VirtualClock::grow_reading_duration_ns(const Reading& reading) {
     series_begin_ns_ = state_.time_ns;
   }
   // A loop that waits within one step ends by doubling, and leaves later readings short.
-  if (repeated_reading_count_ < kReadingsPerDoubling && !reading.is_in_burst) {
+  if (repeated_reading_count_ < kReadingsPerDoubling && !reading.is_slow) {
     undo_log_.modify(reading_weights_[reading.thread]) +=
         reading.is_only_thread && has_recent_reading() ? 1 : kReadingWeight;
   }
@@ -96,7 +96,7 @@ uint64_t VirtualClock::get_reading_duration_ns(const Reading& reading) const {
     return kMinReadingDurationNs;
   }
   const int64_t exact_weight = max_steps_ / kExactReadingDivisor * kReadingWeight;
-  const int64_t weight = reading.is_in_burst ? 0 : reading_weights_[thread];
+  const int64_t weight = reading.is_slow ? 0 : reading_weights_[thread];
   const int64_t busy_exponent =
       std::clamp<int64_t>((weight - exact_weight) / kWeightPerDoubling, 0, 10);
   const int64_t idle_exponent = std::min<int64_t>(

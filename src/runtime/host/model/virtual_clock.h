@@ -23,10 +23,10 @@ class VirtualClock {
 
   struct Reading {
     ThreadId thread;
-    bool is_repeated;          // Whether the step has read the clock before.
-    bool is_only_thread;       // Whether no other thread exists or is unfinished.
-    uint64_t access_count;     // Since the previous reading of the step, or 0.
-    bool is_in_burst = false;  // See TimePolicy. Such a reading grows only if it polls.
+    bool is_repeated;       // Whether the step has read the clock before.
+    bool is_only_thread;    // Whether no other thread exists or is unfinished.
+    uint64_t access_count;  // Since the previous reading of the step, or 0.
+    bool is_slow = false;   // See TimePolicy. Such a reading grows only if it polls.
   };
 
   explicit VirtualClock(UndoLog& undo_log) : undo_log_(undo_log) {}

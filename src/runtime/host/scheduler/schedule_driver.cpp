@@ -347,7 +347,8 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   result.absent_paths = scheduler.get_absent_paths().list_lookups();
   summary.has_read_cpu_count = progress.has_read_cpu_count;
   summary.has_batched_atomics = progress.has_batches;
-  summary.has_long_bursts = scheduler.get_time_policy().has_long_bursts();
+  summary.late_work_time_ms = static_cast<uint16_t>(std::min<uint64_t>(
+      scheduler.get_time_policy().get_late_work_time_ns() / 1'000'000, UINT16_MAX));
   result.extended_step_count = polling_loops.get_extended_step_count();
   if (request.trace_detail == TraceDetail::kStepsAndStacks) {
     result.fault_notes = scheduler.get_faults().get_notes();

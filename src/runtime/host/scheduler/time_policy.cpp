@@ -11,9 +11,6 @@ namespace {
 // The slices of a period take at most this fraction of the steps that remain until max_steps.
 constexpr uint32_t kPeriodDivisor = 4;
 
-// A burst has at most this fraction of max_steps.
-constexpr uint32_t kBurstDivisor = 8;
-
 constexpr uint64_t kMaxReadingDelayNs = 1'000'000'000;
 
 bool has_slow_time = false;
@@ -30,17 +27,16 @@ bool can_avoid_kernel(const Request& request, Word reply) {
 
 void set_slow_time(bool is_enabled) { has_slow_time = is_enabled; }
 
-bool TimePolicy::has_long_bursts() const {
-  return idle_work_time_ns_ &&
-         time_jumps_.get_work_time_ns() - *idle_work_time_ns_ > Deadlines::kMaxShortWaitNs;
+uint64_t TimePolicy::get_late_work_time_ns() const {
+  return idle_work_time_ns_ ? time_jumps_.get_work_time_ns() - *idle_work_time_ns_ : 0;
 }
 
 void TimePolicy::advance_to_earliest_deadline() {
-  if (!idle_work_time_ns_)
+  if (!idle_work_time_ns_) {
     state_.undo_log.modify(idle_work_time_ns_) = time_jumps_.get_work_time_ns();
-  if (has_slow_time) {
-    state_.undo_log.modify(burst_end_step_) =
-        uint64_t{state_.progress.step_count} + state_.settings.max_steps / kBurstDivisor;
+    // The last quarter of the steps lets the default rules end the loops that wait for a time.
+    if (has_slow_time)
+      state_.undo_log.modify(slow_end_step_) = state_.settings.max_steps / 4 * uint64_t{3};
   }
   deadlines_.advance_time(deadlines_.find_earliest_wait(state_.waiting).deadline_ns);
   slices_.restart_period(state_.progress.step_count, true);
@@ -64,7 +60,7 @@ ThreadSet TimePolicy::update_period() {
   if (!slices_.has_exhausted_thread() || !slices_.is_period_over(state_.enabled)) return {};
 
   const uint64_t max_duration_ns =
-      std::max(slices_.get_used_time_ns(), is_in_burst() ? 0 : Deadlines::kMaxShortWaitNs);
+      std::max(slices_.get_used_time_ns(), has_slow_steps() ? 0 : Deadlines::kMaxShortWaitNs);
   slices_.restart_period(step, true);
   if (state_.waiting.empty() || control_ == TimeControl::kFinishWork) return {};
   const uint64_t deadline_ns = deadlines_.find_earliest_wait(state_.waiting).deadline_ns;
@@ -181,7 +177,7 @@ std::optional<TimeSlices::EarliestDeadline> TimePolicy::find_earliest_deadline()
   const Deadlines::Wait& wait = deadlines_.find_earliest_wait(waiting);
   const bool is_short = wait.duration_ns <= Deadlines::kMaxShortWaitNs;
   return {{wait.deadline_ns - clock_.get_time_ns(), is_short,
-           !is_in_burst() && (wait.is_sleep || (is_short && deadlines_.has_sleeper(waiting)))}};
+           !has_slow_steps() && (wait.is_sleep || (is_short && deadlines_.has_sleeper(waiting)))}};
 }
 
 uint32_t TimePolicy::get_max_slice_step_count() const {
@@ -193,7 +189,7 @@ uint64_t TimePolicy::count_uneventful_steps(bool are_steps_idle) const {
   const uint64_t count =
       slices_.count_uneventful_steps(state_.get_running_thread(), find_earliest_deadline(),
                                      get_max_slice_step_count(), are_steps_idle);
-  return is_in_burst() ? std::min(count, burst_end_step_ - state_.progress.step_count) : count;
+  return has_slow_steps() ? std::min(count, slow_end_step_ - state_.progress.step_count) : count;
 }
 
 void TimePolicy::note_thread_creation(ThreadId parent, ThreadId child) {
@@ -289,7 +285,7 @@ uint64_t TimePolicy::read_clock_ns(bool is_equal) {
   deadlines_.add_reading(
       {thread, is_repeated, state_.sync.unfinished_threads.size() == 1,
        is_repeated ? timed_access_count_ : std::exchange(state_.progress.carried_access_count, 0),
-       is_in_burst()},
+       has_slow_steps()},
       is_equal, state_.waiting);
   timed_access_count_ = 0;
   if (const int64_t count = clock_.get_probed_reading_count();

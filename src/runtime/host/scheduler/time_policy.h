@@ -78,7 +78,7 @@ class TimePolicy {
   void note_failed_check() { time_jumps_.note_failed_check(); }
 
   // As in runtime_api::ScheduleSummary.
-  bool has_long_bursts() const;
+  uint64_t get_late_work_time_ns() const;
   const TimeJumps& get_time_jumps() const { return time_jumps_; }
   TimeSlices& get_time_slices() { return slices_; }
   const TimeSlices& get_time_slices() const { return slices_; }
@@ -112,9 +112,9 @@ class TimePolicy {
   [[gnu::noinline]] void note_sliced_step(const Operation& operation, bool is_changed);
   std::optional<TimeSlices::EarliestDeadline> find_earliest_deadline() const;
   uint32_t get_max_slice_step_count() const;
-  // Under slow time, the work that follows a moment at which all threads were blocked is taken to
-  // be finite. Its polls and clock readings are then no sign of a loop that waits for a time.
-  bool is_in_burst() const { return state_.progress.step_count < burst_end_step_; }
+  // Under slow time, the work after all threads have once been blocked is taken to be
+  // finite. Its polls and clock readings are then no sign of a loop that waits for a time.
+  bool has_slow_steps() const { return state_.progress.step_count < slow_end_step_; }
   void stall_until_deadline(TimeJumps::Cause cause);
   void add_stall(TimeJumps::Cause cause, uint64_t begin_ns, uint64_t work_time_ns = 0);
   bool add_time_jump(TimeJumps::Cause cause, uint64_t duration_ns, const Context& context);
@@ -127,7 +127,7 @@ class TimePolicy {
   TimeJumps time_jumps_{state_.undo_log, state_.detector, state_.settings.get_max_stall_ns()};
   TimeSlices slices_{state_.undo_log, state_.settings, [this] { return loops_.locate_loop(); }};
 
-  uint64_t burst_end_step_ = 0;
+  uint64_t slow_end_step_ = 0;
   std::optional<uint64_t> idle_work_time_ns_;  // When all threads were first blocked.
 
   // Only a control schedule, which is never undone, changes these three.
