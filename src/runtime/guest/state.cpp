@@ -36,7 +36,7 @@ bool has_tls_segment(const ProgramObject& object) {
 
 constinit GuestConfiguration guest_configuration{};
 constinit GuestProcess guest_process{};
-HEDDLE_PROCESS_VARIABLE(guest_process);
+HEDDLE_KEPT_PROCESS_VARIABLE(guest_process);
 constinit thread_local ThreadId current_thread_id = 0;
 
 void resolve_libc_functions() {

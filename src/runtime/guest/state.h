@@ -115,6 +115,7 @@ struct alignas(kPageSize) GuestProcess {
   bool has_forked;             // The process is a child, or has had one.
   const char* fork_refusal;    // Set once the process uses something that the model of fork lacks.
   bool has_checked_leaks;      // By __lsan_do_leak_check, which replaces the check at exit.
+  uint32_t executable_index;   // In StartImage::executables.
   ThreadId last_sized_thread;  // The highest thread with a requested_stack_size, or 0.
   uint8_t last_cpu_number;     // 1 + the last result of sched_getcpu in any thread, or 0.
 };

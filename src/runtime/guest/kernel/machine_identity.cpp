@@ -36,7 +36,7 @@ struct alignas(kPageSize) ResourceLimits {
 };
 
 constinit ResourceLimits resource_limits;
-HEDDLE_PROCESS_VARIABLE(resource_limits);
+HEDDLE_KEPT_PROCESS_VARIABLE(resource_limits);
 
 int64_t exchange_resource_limit(uint32_t resource, uint64_t new_address, uint64_t old_address) {
   if (resource >= RLIM_NLIMITS) return -EINVAL;

@@ -64,7 +64,8 @@ void initialize_kernel_model(const runtime_api::InputTree& inputs) {
        {kDescriptorCalls, kTransferCalls,     kPipeCalls,      kCounterCalls,  kPollCalls,
         kEpollCalls,      kOpenCalls,         kDirectoryCalls, kMetadataCalls, kMappingCalls,
         kConnectionCalls, kMessageCalls,      kOptionCalls,    kSignalCalls,   kAttributeCalls,
-        kTimerCalls,      kAsynchronousCalls, kRingCalls,      kProcessCalls,  kWaitCalls}) {
+        kTimerCalls,      kAsynchronousCalls, kRingCalls,      kProcessCalls,  kWaitCalls,
+        kExecCalls}) {
     for (const ModelledCall& call : calls) call_index.calls_by_number[call.number] = &call;
   }
   create_initial_files(inputs);

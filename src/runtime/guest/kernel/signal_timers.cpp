@@ -280,9 +280,9 @@ HEDDLE_WRAPPER(int, timer_create, clockid_t clock_id, sigevent* event, timer_t* 
   return HEDDLE_LIBC(timer_create)(clock_id, event, check_array_write(timer));
 }
 
-void delete_timers(ProcessId process) {
+void delete_timers(ProcessId process, bool keeps_alarm) {
   for (SignalTimer* timer = signal_timers.first; timer != nullptr; timer = timer->next) {
-    if (timer->process != process) continue;
+    if (timer->process != process || (keeps_alarm && timer->id == kRealTimerId)) continue;
     remove_node(signal_timers.first, timer, &SignalTimer::next);
     if (timer->deadline_ns != kNeverNs && signal_timers.thread != 0)
       wake_thread(signal_timers.thread);

@@ -8,8 +8,8 @@
 
 namespace heddle::runtime {
 
-// For the end of `process`.
-void delete_timers(ProcessId process);
+// For the end of `process`, or for an exec, which keeps the timer of alarm and setitimer.
+void delete_timers(ProcessId process, bool keeps_alarm = false);
 
 // The signal information.si_signo is about to leave `pending_set`. If a timer has sent it, this
 // completes `information`. Returns whether another timer's instance of it stays in that set.

@@ -342,6 +342,28 @@ void adopt_descriptor(ThreadId child) {
     pointers = {link, link};
 }
 
+void restart_thread(ThreadId id) {
+  GuestThread& thread = get_guest_thread(id);
+  const pthread_t handle = get_handle(thread);
+  // The start image has only main's descriptor and TLS.
+  if (handle != guest_configuration.main_thread) {
+    const DescriptorHeader header = get_own_descriptor();
+    clear_bytes(to_pointer(handle + sizeof header), _thread_db_sizeof_pthread - sizeof header);
+    initialize_descriptor(handle, id, header.dynamic_thread_vector);
+    uselocale(LC_GLOBAL_LOCALE);
+  }
+  set_kernel_thread_id(handle, id);
+  adopt_descriptor(id);
+  thread.is_detached = false;
+  thread.exit_flags = 0;
+  thread.cancellation = {};
+  thread.descriptor.reusable_thread = 0;
+  thread.stack = {};
+  thread.name = {};
+  thread.acquired_onces = {};
+  clear_bytes(&thread.keys, offsetof(KeyValues, values) + thread.keys.limit * sizeof(KeyValue));
+}
+
 GuestThread& resolve_handle(pthread_t handle) {
   GuestThread* thread = find_thread(handle);
   if (thread == nullptr) end_schedule(Service::kCrash, "use of a pthread_t that is not a thread");
@@ -369,7 +391,7 @@ HEDDLE_EXPORT int __libc_start_main(int (*main)(int, char**, char**), int argume
                                             guest_process.start.arguments, nullptr, nullptr,
                                             reinterpret_cast<void*>(finalize_process), nullptr);
       },
-      get_stack_range(0).end);
+      get_stack_range(get_thread_area(get_guest_thread())).end);
 }
 
 HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attributes,

@@ -19,6 +19,9 @@ ThreadId create_kernel_thread(ThreadRole role, void* (*routine)(void*), void* ar
 void copy_current_thread(ThreadId child);
 void adopt_descriptor(ThreadId child);
 
+// For exec, after it has restored the start image: makes the current thread, `id`, like a new main.
+void restart_thread(ThreadId id);
+
 // Ends the schedule as a crash if `handle` is not a thread, or if the thread has been joined.
 GuestThread& resolve_handle(pthread_t handle);
 

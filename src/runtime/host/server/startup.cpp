@@ -18,6 +18,7 @@
 #include "runtime/host/server/guest_state.h"
 #include "runtime/host/server/schedule_runner.h"
 #include "runtime/host/server/sessions.h"
+#include "runtime/host/server/start_image_writer.h"
 #include "runtime/host/shadow/marks.h"
 #include "runtime/host/shadow/monitored_code.h"
 #include "runtime/host/support/framework_code.h"
@@ -98,6 +99,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
   install_library_hooks();
   install_operand_checks();
   if (guest_configuration.failure_formats != 0) read_framework_symbols();
+  save_start_image();
   serve_sessions(configuration, start, initial_arguments);
 }
 

@@ -42,7 +42,7 @@ using CallList = std::span<const ModelledCall>;
 extern const CallList kDescriptorCalls, kTransferCalls, kPipeCalls, kCounterCalls, kPollCalls,
     kEpollCalls, kOpenCalls, kDirectoryCalls, kMetadataCalls, kMappingCalls, kConnectionCalls,
     kMessageCalls, kOptionCalls, kSignalCalls, kAttributeCalls, kTimerCalls, kAsynchronousCalls,
-    kRingCalls, kProcessCalls, kWaitCalls;
+    kRingCalls, kProcessCalls, kWaitCalls, kExecCalls;
 
 template <typename Type>
 Type convert_argument(uint64_t argument) {

@@ -30,6 +30,7 @@ struct alignas(kPageSize) KernelProcess {
   State state;
   bool is_orphan;  // Its parent has ended.
   ChildFailure failure;
+  bool has_executed;
   uint8_t parent_death_signal;
   int wait_status;  // Once it has ended.
   ProcessId parent;
@@ -39,7 +40,10 @@ struct alignas(kPageSize) KernelProcess {
   uint32_t fork_count;
   uint32_t sibling_index;  // The parent's fork_count when it has forked this one.
   int next_timer_id;
-  uint32_t membarrier_commands;  // Those for which it has registered.
+  uint32_t membarrier_commands;             // Those for which it has registered.
+  int spawn_error;                          // Why posix_spawn could not execute the file.
+  std::optional<ThreadId> spawning_thread;  // It waits for the first exec.
+  OrderingClock exec_clock;
   OrderingClock exit_clock;
   OrderingClock child_clock;     // Of the ends of all its children.
   DescriptorTable* descriptors;  // Null in process 0, whose table is static.

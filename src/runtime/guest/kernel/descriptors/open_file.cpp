@@ -327,6 +327,13 @@ void close_all_descriptors(ProcessId process) {
   get_table(process).for_each_descriptor([&](int descriptor) { clear_entry(descriptor, process); });
 }
 
+void close_descriptors_on_exec() {
+  const DescriptorTable& descriptors = get_table();
+  descriptors.for_each_descriptor([&](int descriptor) {
+    if (descriptors.flags[descriptor].is_closed_on_exec) clear_entry(descriptor);
+  });
+}
+
 void replace_standard_input(OpenFile& file) {
   ++file.reference_count;
   table.files[STDIN_FILENO] = &file;

@@ -115,6 +115,8 @@ int close_descriptor(int descriptor);
 DescriptorTable* copy_descriptors();
 // For the end of `process`.
 void close_all_descriptors(ProcessId process);
+// Closes those of the current process that have FD_CLOEXEC.
+void close_descriptors_on_exec();
 // For the host, before the program starts.
 void replace_standard_input(OpenFile& file);
 // Installs two files and stores their descriptors in the program's array. Returns 0 or an error.

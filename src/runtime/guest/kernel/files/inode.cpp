@@ -28,7 +28,7 @@ const DirectoryEntry* find_first_entry(const DirectoryEntry* entry, uint64_t has
 
 constinit FileSystem file_system{};
 constinit ProcessFiles process_files{};
-HEDDLE_PROCESS_VARIABLE(process_files);
+HEDDLE_KEPT_PROCESS_VARIABLE(process_files);
 
 // A hash is also an offset in the directory. The offsets 0 and 1 are those of "." and "..".
 uint64_t hash_name(std::string_view name) {

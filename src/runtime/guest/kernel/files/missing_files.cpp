@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "runtime/guest/host_calls.h"
+#include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/modelled_calls.h"
 #include "runtime/guest/state.h"
 #include "runtime_api/undeclared_paths.h"
 
@@ -72,6 +74,14 @@ const UndeclaredEntry* find_undeclared_entry(const Inode& directory, std::string
   return !entries.empty() && entries.front().name == name ? entries.data() : nullptr;
 }
 
+void refuse_if_executed(std::string_view path) {
+  if (get_kernel_thread().call_name != find_modelled_call(SYS_execve)->name) return;
+  refuse_feature(
+      begin_message("exec of an undeclared executable (build it with heddle-cc or heddle-c++, "
+                    "and name it in `commands`): ")
+          .append_text(path));
+}
+
 }  // namespace
 
 void refuse_unless_absent(const Inode& directory, std::string_view path) {
@@ -89,6 +99,7 @@ void refuse_unless_absent(const Inode& directory, std::string_view path) {
     call_service(Service::kReportAbsentPath, absolute_path.data(), absolute_path.size());
     return;
   }
+  refuse_if_executed(path);
   refuse_feature(
       begin_message("a file outside the sandbox (name it in `files`): ").append_text(path));
 }
@@ -120,6 +131,7 @@ void check_standard_input(const Inode& inode) {
 }
 
 void refuse_undeclared_path(std::string_view path) {
+  refuse_if_executed(path);
   refuse_feature(begin_message("an undeclared file (name it in `files`, or remove it if an earlier "
                                "run has left it): ")
                      .append_text(path));

@@ -10,6 +10,9 @@ namespace heddle::runtime {
 // KernelThread.
 int64_t fork_process(int* id_in_parent, int* id_in_child);
 
+// As fork_process, but the parent returns only once the child has executed a file or has ended.
+int64_t fork_until_exec();
+
 // The process starts to use something that works only without fork, which `refusal` describes.
 void forbid_fork(const char* refusal);
 

@@ -24,9 +24,14 @@ bool is_page_mapped(uint64_t address) {
   return call_kernel(SYS_mincore, address, kPageSize, &residency) == 0;
 }
 
-// The loader allocates its list of objects and main's TLS between and after the libraries.
+// The loader allocates its list of objects and main's TLS before, between and after the libraries.
 void add_loader_memory(RangeSpan objects, RangeList& ranges) {
   for (size_t index = 0; index < objects.size(); ++index) {
+    if (index == 0 || objects[index].begin - objects[index - 1].end >= kMaxLoaderGapBytes) {
+      uint64_t address = objects[index].begin;
+      while (is_page_mapped(address - kPageSize)) address -= kPageSize;
+      if (address != objects[index].begin) ranges.push_back({address, objects[index].begin});
+    }
     const uint64_t begin = objects[index].end;
     const bool has_successor =
         index + 1 < objects.size() && objects[index + 1].begin - begin < kMaxLoaderGapBytes;
@@ -41,8 +46,9 @@ void add_loader_memory(RangeSpan objects, RangeList& ranges) {
   }
 }
 
-// The private memory that a process has before its first system call, without the thread regions.
-RangeList list_initial_ranges() {
+}  // namespace
+
+RangeList RealMappings::list_variable_ranges() {
   RangeList ranges = list_process_variables();
   RangeList constants;
   RangeList objects;
@@ -65,13 +71,17 @@ RangeList list_initial_ranges() {
       std::ranges::copy(variables, std::back_inserter(ranges));
   }
   add_loader_memory(merge_ranges(std::move(objects)), ranges);
-  const uint64_t stack_pointer = to_address(__libc_stack_end);
-  ranges.push_back({(stack_pointer & -kPageSize) - kUsedInitialStackBytes,
-                    align_up(stack_pointer, kLayoutAlignment)});
   return subtract_ranges(merge_ranges(std::move(ranges)), merge_ranges(std::move(constants)));
 }
 
-}  // namespace
+// The private memory that a process has before its first system call, without the thread regions.
+RangeList RealMappings::list_initial_ranges() {
+  RangeList ranges = list_variable_ranges();
+  const uint64_t stack_pointer = to_address(__libc_stack_end);
+  ranges.push_back({(stack_pointer & -kPageSize) - kUsedInitialStackBytes,
+                    align_up(stack_pointer, kLayoutAlignment)});
+  return merge_ranges(std::move(ranges));
+}
 
 void RealMappings::find_loaded_objects() {
   loaded_objects = new std::vector(list_loaded_objects());

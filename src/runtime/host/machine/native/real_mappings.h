@@ -12,6 +12,8 @@ class RealMappings {
  public:
   // Call it once, before the program runs.
   static void find_loaded_objects();
+  // The private variables of the loaded objects, and the loader's memory.
+  static RangeList list_variable_ranges();
 
   // `call` has succeeded with `result`.
   void note_system_call(const SystemCall& call, uint64_t result);
@@ -33,6 +35,7 @@ class RealMappings {
     bool operator==(const Mapping&) const = default;
   };
 
+  static RangeList list_initial_ranges();
   void apply_system_call(const SystemCall& call, uint64_t result);
 
   std::vector<std::pair<SystemCall, uint64_t>> logged_calls_;

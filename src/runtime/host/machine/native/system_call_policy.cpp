@@ -44,12 +44,10 @@ struct RefusedCall {
 
 constexpr RefusedCall kRefusedCalls[] = {
     {SYS_clone, "clone"},
-    {SYS_clone3,
-     "a new process (posix_spawn), or a thread that glibc creates for "
-     "aio_read, mq_notify or getaddrinfo_a"},
+    {SYS_clone3, "clone3, or a thread that glibc creates for aio_read, mq_notify or getaddrinfo_a"},
 
     {SYS_vfork, "vfork"},
-    {SYS_execve, "execve"},
+    {SYS_execveat, "execveat or fexecve"},
     {SYS_splice, "splice"},
     {SYS_tee, "tee"},
     {SYS_mknodat, "mkfifo"},
