@@ -56,6 +56,24 @@ def test_workers_of_one_bundle_complete_a_run_and_can_be_drained(cluster, counte
         cluster.client.run_command("drain", "day-unknown", exit_codes=(2,))
 
 
+def test_drain_outlasts_the_restart_of_a_worker_and_spares_the_others(cluster):
+    def get_health(worker_id):
+        return wait_until(lambda: list_workers(cluster, "night").get(worker_id))["health"]
+
+    with create_pool(cluster, "night") as pool:
+        first_id = pool.start_worker()
+        wait_until(lambda: get_health(first_id) == "healthy")
+        cluster.client.run_command("drain", first_id, exit_codes=(0,))
+        pool.processes[first_id].terminate()
+        pool.processes[first_id].wait()
+        second_id, other_id = pool.start_worker(), pool.start_worker()
+        assert second_id != first_id
+        wait_until(lambda: get_health(second_id) == "drained")
+        wait_until(lambda: get_health(other_id) == "healthy")
+        cluster.client.run_command("drain", "--undo", first_id, exit_codes=(0,))
+        wait_until(lambda: get_health(second_id) == "healthy")
+
+
 def test_resume_without_a_worker_repeats_its_work(cluster, counter_program):
     with create_pool(cluster, "old") as pool:
         worker_id = pool.start_worker()

@@ -4,12 +4,17 @@
 #include "base/text.h"
 #include "cluster/coordinator/catalog_migration.h"
 #include "cluster/coordinator/scheduling_tuning.h"
+#include "cluster/run/pool_worker_id.h"
 
 namespace heddle {
 namespace {
 
 constexpr int64_t kCatalogRetryDelayMs = 100;
 const std::string kFaultyWorkerMark = "1 faulty in ";
+
+std::string make_drain_key(std::string_view worker_name) {
+  return kDrainKeyPrefix + std::string(get_drain_name(worker_name));
+}
 
 }  // namespace
 
@@ -26,6 +31,11 @@ Catalog::Catalog(LedgerClient& ledger, MetadataStore& metadata, CatalogHandlers 
 const RunInfo* Catalog::find_run(const std::string& run_id) const {
   const auto entry = runs_.find(run_id);
   return entry == runs_.end() ? nullptr : &entry->second;
+}
+
+const std::string* Catalog::find_drain(std::string_view worker_name) const {
+  const auto entry = drained_workers_.find(get_drain_name(worker_name));
+  return entry == drained_workers_.end() ? nullptr : &entry->second;
 }
 
 const RunInfo& Catalog::get_run(const std::string& run_id) const {
@@ -171,7 +181,7 @@ void Catalog::drain_faulty_worker(const std::string& worker_name, const std::str
     entry.set_content(kFaultyWorkerMark + run_id);
     return true;
   };
-  update_entry(kDrainKeyPrefix + worker_name, drain, on_done);
+  update_entry(make_drain_key(worker_name), drain, on_done);
 }
 
 void Catalog::decide_change(const std::string& key, const v1::ChangeId& change_id,
@@ -216,7 +226,7 @@ void Catalog::drain_worker(const v1::DrainWorkerRequest& request, EventLoop::Tas
     entry.set_content(request.is_draining() ? "1" : "");
     return true;
   };
-  decide_change(kDrainKeyPrefix + request.worker_name(), request.change_id(), drain, on_outcome);
+  decide_change(make_drain_key(request.worker_name()), request.change_id(), drain, on_outcome);
 }
 
 void Catalog::read_change_count(const v1::CountChangesRequest& request,
@@ -226,7 +236,7 @@ void Catalog::read_change_count(const v1::CountChangesRequest& request,
       const std::string key = request.is_storage_map() ? kStorageMapKey
                               : request.has_run_id()
                                   ? kRunKeyPrefix + get_run(request.run_id()).run_id
-                                  : kDrainKeyPrefix + request.worker_name();
+                                  : make_drain_key(request.worker_name());
       v1::CountChangesResponse response;
       response.set_change_count(count_changes(get_entry(key)));
       return response;

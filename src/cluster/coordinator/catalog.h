@@ -47,8 +47,8 @@ class Catalog {
   bool is_lost_run(const std::string& run_id) const {
     return keys_.contains(kLostRunKeyPrefix + run_id) && !is_revoked(run_id);
   }
-  // With the ID of the run that has found the worker faulty, if any.
-  const std::map<std::string, std::string>& get_drained_workers() const { return drained_workers_; }
+  // Null unless the worker is drained. Else the ID of the run that has found it faulty, or "".
+  const std::string* find_drain(std::string_view worker_name) const;
 
   // The following are linearizable, and update the copy before their callbacks run. They fail with
   // kUnavailable without a caught-up majority of the storage nodes.
@@ -103,7 +103,7 @@ class Catalog {
   std::map<std::string, v1::CatalogEntry> entries_;
   std::map<std::string, RunInfo> runs_;
   std::set<std::string> revoked_run_ids_;
-  std::map<std::string, std::string> drained_workers_;
+  std::map<std::string, std::string, std::less<>> drained_workers_;  // By get_drain_name.
   std::set<std::string> keys_;
   std::vector<Callback<>> rebuild_callbacks_;
   int64_t refresh_time_ms_;

@@ -134,10 +134,10 @@ class Coordinator::Service {
     for (const auto& [name, worker] : workers_.get_workers()) {
       if (worker.is_forgotten(now_ms)) continue;
       WorkerStatus& status = workers.emplace_back(worker.build_status(now_ms));
-      const auto drained = catalog_.get_drained_workers().find(name);
-      if (drained == catalog_.get_drained_workers().end() || drained->second.empty()) continue;
+      const std::string* fault_run_id = catalog_.find_drain(name);
+      if (fault_run_id == nullptr || fault_run_id->empty()) continue;
       if (worker.is_live) status.health = WorkerHealth::kFaulty;
-      status.fault = "it computed wrong records in run " + drained->second +
+      status.fault = "it computed wrong records in run " + *fault_run_id +
                      "; after its repair, `heddle drain --undo` returns it to service";
     }
     v1::GetNodesResponse response;

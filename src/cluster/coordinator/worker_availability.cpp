@@ -36,7 +36,7 @@ void WorkerAvailability::update_workers(int64_t now_ms) {
     worker.is_live = worker.get_silence_ms(now_ms) <= options_.lease_timeout_ms &&
                      !worker.get_heartbeat().has_departed();
     worker.is_drained =
-        catalog_.get_drained_workers().contains(name) || worker.get_heartbeat().is_stopping();
+        catalog_.find_drain(name) != nullptr || worker.get_heartbeat().is_stopping();
     // Without its metadata lease this coordinator may be stale, and yields to any that has one.
     worker.is_commandable = (is_member || !worker.get_heartbeat().has_member_coordinator()) &&
                             !worker.get_heartbeat().is_link_failing();
@@ -54,7 +54,7 @@ void WorkerAvailability::update_workers(int64_t now_ms) {
     retry_candidates_.live_count += worker.is_live && !worker.is_drained;
   }
   for (const auto& [name, time_ms] : absent_times_ms_) {
-    if (!catalog_.get_drained_workers().contains(name)) retry_candidates_.names.push_back(name);
+    if (catalog_.find_drain(name) == nullptr) retry_candidates_.names.push_back(name);
   }
 }
 

@@ -12,6 +12,7 @@
 #include "cluster/node/etcd_supervisor.h"
 #include "cluster/node/metrics_server.h"
 #include "cluster/node/pid_file.h"
+#include "cluster/node/pool_worker.h"
 #include "cluster/run/storage_discovery.h"
 #include "cluster/worker/system_environment.h"
 #include "cluster/worker/worker.h"
@@ -154,6 +155,7 @@ FileDescriptor lock_node_directory(NodeConfig& node) {
 
 void run_node(const ClusterConfig& config, NodeConfig node) {
   const FileDescriptor lock = lock_node_directory(node);
+  if (!node.pool_name.empty()) assign_pool_worker_id(node);
   raise_descriptor_limit();
   switch (node.role) {
     case NodeRole::kStorage:

@@ -4,12 +4,15 @@
 #include <unistd.h>
 
 #include <array>
+#include <charconv>
 #include <climits>
 #include <random>
 
 #include "base/error.h"
+#include "base/file.h"
 #include "cluster/node/bundle_holder.h"
 #include "cluster/node/credentials.h"
+#include "cluster/run/pool_worker_id.h"
 
 namespace heddle {
 namespace {
@@ -28,13 +31,11 @@ std::string get_host_label() {
 
 }  // namespace
 
-// The ID is not stored, since machines that start from one image would then share it.
 NodeConfig make_pool_worker(const ClusterConfig& config, const std::string& pool_name,
                             const std::filesystem::path& base_directory) {
   check_holder_name({HolderKind::kPool, pool_name});
   const std::string host = get_host_label();
-  std::random_device random;
-  NodeConfig node{.name = fmt::format("{}-{}-{:08x}", pool_name, host, random()),
+  NodeConfig node{.name = pool_name + "-" + host,
                   .role = NodeRole::kWorker,
                   .directory = base_directory / host,
                   .pool_name = pool_name};
@@ -47,6 +48,17 @@ NodeConfig make_pool_worker(const ClusterConfig& config, const std::string& pool
                             path, pool_name));
   }
   return node;
+}
+
+// The whole ID is not stored, since machines that start from one image would then share it.
+void assign_pool_worker_id(NodeConfig& node) {
+  std::random_device random;
+  const std::filesystem::path path = node.directory / "id";
+  if (!std::filesystem::exists(path)) write_file_durably(path, std::to_string(random()));
+  const std::string text = read_file(path);
+  uint32_t stored_number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), stored_number);
+  node.name = append_id_part(append_id_part(node.name, stored_number), random());
 }
 
 }  // namespace heddle

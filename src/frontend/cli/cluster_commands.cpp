@@ -10,6 +10,7 @@
 #include "cluster/node/local_cluster.h"
 #include "cluster/node/node.h"
 #include "cluster/node/pool_worker.h"
+#include "cluster/run/pool_worker_id.h"
 #include "frontend/cli/command_support.h"
 #include "frontend/cli/commands.h"
 #include "frontend/report/cluster_json.h"
@@ -65,7 +66,9 @@ void check_worker_name(const ClusterConfig& config, Connection& connection,
                 name + " is not a worker; other nodes can be stopped directly");
   }
   const ClusterStatus status = query_cluster_status(connection);
-  if (std::ranges::count(status.workers, name, &WorkerStatus::node_name) > 0) return;
+  for (const WorkerStatus& worker : status.workers) {
+    if (get_drain_name(worker.node_name) == get_drain_name(name)) return;
+  }
   const bool has_answer =
       std::ranges::any_of(status.coordinators, &CoordinatorStatus::is_reachable);
   throw Error(
