@@ -151,6 +151,7 @@ void LocalReplica::finish_commit(const std::vector<WriteGroup>& groups,
     runs_[run_id] = run;
     if (run.is_deleted()) request_compaction();
   }
+  available_bytes_ = result.get_value().available_bytes;
   write_counter_.add_value(static_cast<double>(result.get_value().statuses.size()));
   auto next_status = result.get_value().statuses.begin();
   for (const WriteGroup& group : groups) {

@@ -39,6 +39,9 @@ class LocalReplica {
                                           : std::nullopt;
   }
 
+  // As of the last commit.
+  uint64_t get_available_bytes() const { return available_bytes_; }
+
   // How long the running commit has taken, or 0.
   int64_t get_commit_duration_ms() const {
     return is_committing_ ? scope_.get_time_ms() - commit_start_time_ms_ : 0;
@@ -91,6 +94,7 @@ class LocalReplica {
   const std::function<void(const Error&)> on_disk_failure_;
   Epoch epoch_;
   RunStates runs_;
+  uint64_t available_bytes_ = 0;
 
   std::vector<StoreWrite> queued_writes_;
   std::vector<WriteGroup> queued_groups_;

@@ -169,6 +169,7 @@ CommitResult ObjectStore::commit_writes(const std::vector<StoreWrite>& writes) {
   bool changes_catalog = false;
   const bool is_exhausted = disk_->is_exhausted();
   if (is_exhausted) transaction.free_space = {};
+  result.available_bytes = transaction.free_space.available_bytes;
   for (const StoreWrite& write : writes) {
     if (is_exhausted && !write.object) {
       result.statuses.push_back(WriteStatus::kDiskFull);

@@ -60,6 +60,7 @@ struct DiskUsage {
 struct CommitResult {
   std::vector<WriteStatus> statuses;
   RunStates changed_runs;
+  uint64_t available_bytes = 0;  // Before the commit.
 };
 
 // Calls block, and throw the disk's errors. The const methods may run concurrently with anything.

@@ -97,6 +97,8 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
     }
     failed_nodes_ &= ~(1U << node);
     const v1::PutObjectResponse& response = result.get_value();
+    if (response.has_available_bytes())
+      replicas_.available_bytes[node] = response.available_bytes();
     if (response.needs_content()) return send_content(node);
     errors_[node].clear();
     epochs_[node].assign(response.epoch().begin(), response.epoch().end());

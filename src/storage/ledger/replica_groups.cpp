@@ -12,6 +12,11 @@ constexpr size_t kMaxConcurrentUploads = 16;
 constexpr size_t kMaxConcurrentDownloads = 2;
 constexpr int64_t kMapRequestIntervalMs = 1'000;
 constexpr int64_t kWriteFailureMemoryMs = 10'000;
+// A worker rarely has two writes in flight, so only their duration shows that a group is busy.
+constexpr int64_t kSlowWriteMs = 250;
+// Even a full group gets this share of the emptiest one's writes, which show when it has space
+// again.
+constexpr uint64_t kMaxWeightRatio = 32;
 // Up to this size, sending the content costs less than asking whether the node has it.
 constexpr size_t kMaxUnconditionalUploadBytes = size_t{32} << 10;
 // A submission must be refused within 15 s without a majority, loading of its programs included.
@@ -26,6 +31,32 @@ GroupNumbers list_active_groups(const ReplicaGroups& groups, const GroupNumbers&
   return active_numbers;
 }
 
+bool has_recent_slow_write(const ReplicaSet& replicas) {
+  return replicas.slow_write_time_ms &&
+         replicas.get_time_ms() - *replicas.slow_write_time_ms < kWriteFailureMemoryMs;
+}
+
+// The space of the group's fullest node. Before any answer, it is 0.
+uint64_t get_available_bytes(const ReplicaSet& replicas) {
+  uint64_t min_bytes = replicas.available_bytes.empty() ? 0 : UINT64_MAX;
+  for (const auto& [node, bytes] : replicas.available_bytes) min_bytes = std::min(min_bytes, bytes);
+  return min_bytes;
+}
+
+// The chance of a group is proportional to its free space, so that all fill up at the same time.
+ReplicaSet& draw_group(const std::vector<ReplicaSet*>& groups, uint64_t random_number) {
+  uint64_t max_bytes = 0;
+  for (const ReplicaSet* group : groups)
+    max_bytes = std::max(max_bytes, get_available_bytes(*group));
+  std::vector<uint64_t> end_weights;
+  for (uint64_t weight = 0; const ReplicaSet* group : groups) {
+    const uint64_t bytes = group->available_bytes.empty() ? max_bytes : get_available_bytes(*group);
+    end_weights.push_back(weight += 1 + std::max(bytes, max_bytes / kMaxWeightRatio));
+  }
+  const auto drawn = std::ranges::upper_bound(end_weights, random_number % end_weights.back());
+  return *groups[drawn - end_weights.begin()];
+}
+
 class GroupWrite : public std::enable_shared_from_this<GroupWrite> {
  public:
   GroupWrite(ReplicaGroups& groups, GroupChoice choice, QuorumRequest request, Callback<> on_done)
@@ -38,6 +69,7 @@ class GroupWrite : public std::enable_shared_from_this<GroupWrite> {
     ReplicaSet& replicas = choose_group();
     tried_numbers_.insert(replicas.group_number);
     ++replicas.running_write_count;
+    start_time_ms_ = replicas.get_time_ms();
     const auto self = shared_from_this();
     write_to_quorum(replicas, request_, std::bind_front(&GroupWrite::has_alternative, self),
                     std::bind_front(&GroupWrite::finish_attempt, self, std::ref(replicas)));
@@ -54,17 +86,16 @@ class GroupWrite : public std::enable_shared_from_this<GroupWrite> {
 
   // A group that hangs accumulates running writes, so it is rarely chosen.
   ReplicaSet& choose_group() const {
+    const auto get_load = [this](const ReplicaSet* replicas) {
+      const size_t load =
+          replicas->running_write_count + (has_recent_slow_write(*replicas) ? 1 : 0);
+      return std::pair(has_recent_write_failure(*replicas), choice_.prefers_least_busy ? load : 0);
+    };
     std::vector<ReplicaSet*> candidates = list_candidates();
-    const bool balances_load = choice_.prefers_least_busy && candidates.size() > 1;
-    if (balances_load) {
-      const uint64_t offset = groups_.scope.get_loop().generate_random_number() % candidates.size();
-      std::rotate(candidates.begin(), candidates.begin() + static_cast<ptrdiff_t>(offset),
-                  candidates.end());
-    }
-    return **std::ranges::min_element(candidates, {}, [=](const ReplicaSet* replicas) {
-      return std::pair(has_recent_write_failure(*replicas),
-                       balances_load ? replicas->running_write_count : 0);
-    });
+    const auto min_load = get_load(*std::ranges::min_element(candidates, {}, get_load));
+    std::erase_if(candidates, [&](const ReplicaSet* other) { return get_load(other) > min_load; });
+    if (!choice_.prefers_least_busy || candidates.size() == 1) return *candidates.front();
+    return draw_group(candidates, groups_.scope.get_loop().generate_random_number());
   }
 
   bool has_alternative() const {
@@ -79,6 +110,9 @@ class GroupWrite : public std::enable_shared_from_this<GroupWrite> {
     --replicas.running_write_count;
     if (result.is_ok()) {
       replicas.write_failure_time_ms.reset();
+      const int64_t now_ms = replicas.get_time_ms();
+      replicas.slow_write_time_ms =
+          now_ms - start_time_ms_ >= kSlowWriteMs ? std::optional(now_ms) : std::nullopt;
     } else if (const ErrorCode code = result.get_error().get_code();
                code == ErrorCode::kUnavailable || code == ErrorCode::kPermissionDenied) {
       replicas.write_failure_time_ms = replicas.get_time_ms();
@@ -92,6 +126,7 @@ class GroupWrite : public std::enable_shared_from_this<GroupWrite> {
   const std::shared_ptr<const QuorumRequest> request_;
   Callback<> on_done_;
   std::set<uint32_t> tried_numbers_;
+  int64_t start_time_ms_ = 0;  // Of the attempt.
 };
 
 }  // namespace

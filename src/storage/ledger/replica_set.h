@@ -48,6 +48,7 @@ class ReplicaSet {
   const int64_t timeout_ms;
   std::vector<uint64_t> unanswered_write_bytes;  // By node.
   std::vector<size_t> unanswered_read_counts;    // By node.
+  std::map<size_t, uint64_t> available_bytes;    // By node, as it last told.
   // By node and run, while the node refuses the run's uploads.
   std::map<std::pair<size_t, std::string>, UploadRefusal> upload_refusals;
   size_t preferred_node_index;                   // The node that answered the last read first.
@@ -55,6 +56,7 @@ class ReplicaSet {
   std::optional<int64_t> overload_time_ms;       // See LedgerClient::get_overload_time_ms.
   size_t running_write_count = 0;                // Of those that could have gone to another group.
   std::optional<int64_t> write_failure_time_ms;  // Of the last such write, if it has failed.
+  std::optional<int64_t> slow_write_time_ms;     // The same if it was slow.
   UploadWindow content_uploads;
   TaskScope scope;
 };

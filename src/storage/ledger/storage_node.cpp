@@ -308,6 +308,7 @@ class StorageNode::Service {
                              "it lacks a chunk, and has not yet copied that from a peer"));
       }
       v1::PutObjectResponse response = make_acknowledgement();
+      response.set_available_bytes(incarnation_->replica.get_available_bytes());
       response.set_needs_content(status.get_value() == WriteStatus::kNeedsContent);
       respond(std::move(response));
     };

@@ -107,6 +107,31 @@ class DirectClient {
   Simulation& simulation_;
 };
 
+TEST(StorageGroupTest, ChunksGoToTheEmptierGroupUnlessItIsSlow) {
+  SimulatedCluster cluster(make_group_options(2));
+  for (const uint32_t number : {0, 1}) {
+    for (const std::string& name : cluster.storage_groups[number]) {
+      cluster.get_disk(name).set_capacity(uint64_t{1 + 8 * number} << 30);
+    }
+  }
+  DirectClient client(cluster);
+  const auto count_first_group_chunks = [&](const std::string& run_id) {
+    client.ledger.update_placement({.groups_by_run = {{run_id, {1}}}});
+    for (uint64_t number = 0; number < 200; ++number) {
+      const std::string chunk = make_numbered_chunk(number, run_id);
+      cluster.simulation
+          .await_result(std::bind_front(&LedgerClient::put_chunk, &client.ledger, chunk))
+          .get_value();
+    }
+    return count_chunks(cluster, 0, run_id);
+  };
+  EXPECT_NEAR(count_first_group_chunks("run"), 20, 15);
+  for (const std::string& name : cluster.storage_groups[1]) {
+    cluster.get_node(name).max_blocking_delay_us = 300'000;
+  }
+  EXPECT_GT(count_first_group_chunks("later"), 180U);
+}
+
 TEST(StorageGroupTest, OnlyALargeRunUsesAGroupThatJoinsMeanwhile) {
   SimulatedCluster cluster(make_group_options(1, 100));
   const std::string large_id = cluster.submit_run({kLongProgram});
