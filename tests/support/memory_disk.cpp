@@ -94,8 +94,11 @@ FreeSpace MemoryDisk::get_free_space() {
   const uint64_t total_bytes = capacity_bytes + reserve_bytes_;
   lock.unlock();
   const uint64_t used_bytes = get_used_bytes();
-  return {capacity_bytes - std::min(capacity_bytes, used_bytes),
-          total_bytes - std::clamp(used_bytes, capacity_bytes, total_bytes)};
+  const auto get_remaining_reserve = [&](uint64_t end_bytes) {
+    return end_bytes - std::clamp(used_bytes, capacity_bytes, end_bytes);
+  };
+  return {capacity_bytes - std::min(capacity_bytes, used_bytes), get_remaining_reserve(total_bytes),
+          get_remaining_reserve(capacity_bytes + (total_bytes - capacity_bytes) / 4)};
 }
 
 void MemoryDisk::drop_unsynced_writes() {

@@ -20,8 +20,9 @@ struct DiskMutation {
 };
 
 struct FreeSpace {
-  uint64_t available_bytes = 0;  // What new data may still occupy.
-  uint64_t reserve_bytes = 0;    // What compactions, seals and recovery may occupy in addition.
+  uint64_t available_bytes = 0;   // What new data may still occupy.
+  uint64_t reserve_bytes = 0;     // What compactions, seals and recovery may occupy in addition.
+  uint64_t write_back_bytes = 0;  // What remains of the first quarter of that reserve.
 };
 
 // Thread-safe; calls block. A failure throws kCorruptData if the stored data is damaged or

@@ -235,11 +235,15 @@ WriteStatus ObjectStore::add_object(const StoreWrite& write, Transaction& transa
   const v1::StorageObject& object = *write.object;
   const auto kind = static_cast<ObjectKind>(object.kind());
   const std::string marker_key = make_marker_key(write.run_id, kind, object.id());
+  const bool is_chunk = kind == ObjectKind::kChunk;
+  const auto [available_bytes, reserve_bytes, write_back_bytes] = transaction.free_space;
   if (transaction.marker_keys.contains(marker_key) || disk_->read_value(marker_key)) {
-    return WriteStatus::kStored;
+    // If a write-back into the reserve let the worker go on, its next chunks would use that up.
+    const bool is_upload = is_chunk && !write.is_write_back && !write.is_repair;
+    return is_upload && available_bytes == 0 && !write.may_use_reserve ? WriteStatus::kDiskFull
+                                                                       : WriteStatus::kStored;
   }
 
-  const bool is_chunk = kind == ObjectKind::kChunk;
   // Chunk keys ascend with the sequence number, so compactions rarely rewrite old chunks.
   const std::string sequence = format_sequence(last_sequence_ + 1);
   const std::string object_key =
@@ -250,9 +254,10 @@ WriteStatus ObjectStore::add_object(const StoreWrite& write, Transaction& transa
       return is_chunk ? WriteStatus::kNeedsRepair : WriteStatus::kNeedsContent;
     // During a flush, the object is in the write-ahead log and in a table file.
     const uint64_t required_bytes = 2 * size_bytes;
-    const auto [available_bytes, reserve_bytes] = transaction.free_space;
-    if (transaction.allocated_bytes + required_bytes >=
-        available_bytes + (write.may_use_reserve ? reserve_bytes : 0)) {
+    const uint64_t usable_reserve_bytes = write.may_use_reserve ? reserve_bytes
+                                          : write.is_write_back ? write_back_bytes
+                                                                : 0;
+    if (transaction.allocated_bytes + required_bytes >= available_bytes + usable_reserve_bytes) {
       refused_bytes_ = required_bytes;
       return WriteStatus::kDiskFull;
     }

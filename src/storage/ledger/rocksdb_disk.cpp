@@ -273,7 +273,8 @@ class RocksDbDisk final : public Disk {
     const uint64_t free_bytes =
         subtract_bytes(std::filesystem::space(path_).available, flush_bytes);
     const uint64_t available_bytes = subtract_bytes(free_bytes, reserve_bytes - file_bytes);
-    return {available_bytes, free_bytes - available_bytes};
+    return {available_bytes, free_bytes - available_bytes,
+            subtract_bytes(free_bytes - available_bytes, (reserve_bytes - file_bytes) / 4 * 3)};
   }
 
   bool is_exhausted() override {

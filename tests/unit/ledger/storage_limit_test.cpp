@@ -181,7 +181,25 @@ TEST_F(FullDiskTest, CancellingEndsWithTheCauseIfTheRunCannotBeSealed) {
   EXPECT_TRUE(cluster.simulation.await_result<RunReport>(wait).get_value().run.is_sealed());
 }
 
-// Expected failure. A chunk on one reachable node may or may not be on the lost node too.
+TEST_F(FullDiskTest, WriteBacksUseALimitedPartOfTheReserveWithOneNodeFullAndOneDown) {
+  cluster.simulation.run_for(3'000);
+  MemoryDisk& disk = cluster.get_disk("storage-0");
+  disk.set_capacity(disk.get_used_bytes(), 16 << 20);
+  cluster.simulation.run_for(10'000);
+  cluster.crash_node("storage-1");
+  cluster.simulation.run_for(30'000);
+  const uint64_t count = cluster.get_status(running_id).result.programs[0].schedule_count;
+  const auto get_report = std::bind_front(&Client::get_report, &cluster.get_client(), running_id);
+  const RunReport report = cluster.simulation.await_result<RunReport>(get_report).get_value();
+  EXPECT_GT(count, 0U);
+  EXPECT_EQ(report.result.programs[0].schedule_count, count);
+  const uint64_t used_bytes = disk.get_used_bytes();
+  cluster.simulation.run_for(60'000);
+  EXPECT_EQ(disk.get_used_bytes(), used_bytes);
+}
+
+// Expected failure, without a reserve. A chunk on one reachable node may or may not be on the lost
+// node too.
 TEST_F(FullDiskTest, ARunningRunHasAReportWithOneNodeFullAndOneDown) {
   cluster.simulation.run_for(3'000);
   MemoryDisk& disk = cluster.get_disk("storage-0");
