@@ -18,6 +18,7 @@ from faults.fault_kinds import (
     restore_old_disk,
     wipe_disk,
 )
+from faults.faulty_worker_scenarios import replace_results_of_faulty_worker
 from faults.harness import SLOW_EXECUTION
 from faults.listings import parse_record
 from faults.network import CLIENT_NAME
@@ -29,6 +30,7 @@ from faults.storage_scenarios import (
     exceed_disk_limit_with_shared_files,
     restart_with_full_disks,
 )
+from faults.team_scenarios import keep_teams_apart_during_outages
 from support.background_run import wait_until
 
 
@@ -366,6 +368,8 @@ SCENARIOS = {
         isolate_worker_in_deepening_pass,
         isolate_worker_in_chains,
         replace_pool_workers,
+        replace_results_of_faulty_worker,
+        keep_teams_apart_during_outages,
         cut_storage_power,
         replace_storage_disks,
         restart_with_full_disks,

@@ -18,13 +18,13 @@ class WorkerPool:
         self.processes = {}  # By worker ID.
         self.log_paths = {}
 
-    def start_worker(self, *options):
+    def start_worker(self, *options, environment=None):
         """Returns the ID of the new worker."""
         command = [BINARY_DIRECTORY / "heddle", "node", "--cluster", self.bundle / "cluster.toml"]
         command += ["--pool", self.name, "--jobs", "1", *options]
         log_path = self.cluster.directory / f"{self.name}-{len(self.processes)}.log"
         with log_path.open("w") as log:
-            process = subprocess.Popen(command, stdout=log, stderr=log)
+            process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
 
         def read_worker_id():
             assert process.poll() is None, log_path.read_text()
