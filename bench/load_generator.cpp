@@ -99,6 +99,10 @@ class MeasuringTransport final : public Transport {
     transport_.add_node_address(node_name, address);
   }
 
+  void set_max_reconnect_delay(const std::string& node_name, int delay_ms) override {
+    transport_.set_max_reconnect_delay(node_name, delay_ms);
+  }
+
  private:
   struct PendingChunk {
     int64_t send_time_ms;

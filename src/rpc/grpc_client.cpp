@@ -121,10 +121,12 @@ struct GrpcClient::State : std::enable_shared_from_this<State> {
 
   std::shared_ptr<grpc::Channel> create_channel(const std::string& node_name) const {
     const std::string& address = addresses.at(node_name);
+    const auto delay = max_reconnect_delays_ms.find(node_name);
     return grpc::CreateCustomChannel(
         address, credentials,
-        make_channel_arguments(node_name, address, keeps_idle_connections_alive,
-                               max_reconnect_backoff_ms));
+        make_channel_arguments(
+            node_name, address, keeps_idle_connections_alive,
+            delay == max_reconnect_delays_ms.end() ? max_reconnect_backoff_ms : delay->second));
   }
 
   const std::shared_ptr<grpc::Channel>& get_channel(const std::string& node_name) {
@@ -191,6 +193,7 @@ struct GrpcClient::State : std::enable_shared_from_this<State> {
   Headers headers;
   bool keeps_idle_connections_alive = false;  // etcd closes a connection that pings while idle.
   int max_reconnect_backoff_ms = 1'000;
+  std::map<std::string, int> max_reconnect_delays_ms;  // For the nodes that differ from that.
   std::shared_ptr<grpc::ChannelCredentials> credentials;
   grpc::CompletionQueue queue;
   std::map<std::string, NodeChannel> channels;
@@ -229,6 +232,10 @@ void GrpcClient::connect_to_nodes() {
 }
 
 void GrpcClient::reconnect_early() { state_->max_reconnect_backoff_ms = 200; }
+
+void GrpcClient::set_max_reconnect_delay(const std::string& node_name, int delay_ms) {
+  state_->max_reconnect_delays_ms[node_name] = delay_ms;
+}
 
 void GrpcClient::add_node_address(const std::string& node_name, const std::string& address) {
   const auto [entry, is_new] = state_->addresses.emplace(node_name, address);

@@ -35,6 +35,9 @@ class GrpcClient {
   // its workers. Call it before the first request.
   void reconnect_early();
 
+  // As in Transport.
+  void set_max_reconnect_delay(const std::string& node_name, int delay_ms);
+
   // As Transport::add_node_address.
   void add_node_address(const std::string& node_name, const std::string& address);
 

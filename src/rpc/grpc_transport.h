@@ -27,6 +27,10 @@ class GrpcTransport final : public Transport {
     client_.add_node_address(node_name, address);
   }
 
+  void set_max_reconnect_delay(const std::string& node_name, int delay_ms) override {
+    client_.set_max_reconnect_delay(node_name, delay_ms);
+  }
+
   Caller get_caller() const override { return handlers_.get_caller(); }
   Caller get_identity() const override {
     return certificate_.empty() ? Caller() : read_caller(certificate_);

@@ -46,6 +46,9 @@ class Transport {
 
   // Names the address of a node that has joined since the start. A configured address stays.
   virtual void add_node_address(const std::string& /*node_name*/, const std::string& /*address*/) {}
+  // After a long outage of the node, this client may reconnect up to `delay_ms` later, and not 1 s.
+  // Call it before the first request to the node.
+  virtual void set_max_reconnect_delay(const std::string& /*node_name*/, int /*delay_ms*/) {}
   // Call it only from a handler, before that returns, and only for a method of the client role.
   virtual Caller get_caller() const { return {}; }
   // What get_caller returns on a node for the requests of this client.

@@ -53,7 +53,7 @@ class NodeProcess {
     const StorageGroup group = config_.get_storage_group(node_.group_number);
     const std::vector<std::string> names = group.list_node_names();
     StorageNodeOptions options{node_.name, names, group.number};
-    options.max_validation_count = std::max(2U, loop_.get_core_count());
+    options.max_bulk_thread_count = std::max(2U, loop_.get_core_count());
     std::optional<bool> is_foreign;
     if (!check_cluster_mark(config_, directory)) {
       options.on_origin_verdict = [&](bool verdict) { is_foreign = verdict; };
@@ -94,7 +94,6 @@ class NodeProcess {
     const InterruptHandler interrupt_handler(
         loop_, [&] { worker_->stop_work([&](Result<> result) { stopped = std::move(result); }); });
     check_machine_support();
-    transport_.connect_to_nodes();  // Otherwise the first run waits for all workers' handshakes.
     auto options = make_options<WorkerOptions>();
     options.pool_name = node_.pool_name;
     options.slot_count = node_.job_count != 0 ? node_.job_count : get_default_job_count();
@@ -102,6 +101,7 @@ class NodeProcess {
         make_system_environment(node_.directory / "data", node_.shared_cache_directory);
     cache_loaded_libraries(environment->get_artifact_store());
     worker_.emplace(loop_, transport_, environment, options);
+    transport_.connect_to_nodes();  // Otherwise the first run waits for all workers' handshakes.
     run_loop([&] { return stopped.has_value(); });
     stopped->get_value();
     log_info("node stopped", {{"node", node_.name}});

@@ -107,6 +107,7 @@ void upload_artifact(ReplicaGroups& groups, const std::string& run_id,
 struct Download {
   ArtifactLayout layout;
   PartWriter write_part;
+  bool is_bulk = false;
   ContentHasher hasher{};
   size_t written_block_count = 0;
 };
@@ -124,12 +125,14 @@ void download_blocks(ReplicaGroups& groups, const std::shared_ptr<Download>& dow
   const auto blocks = std::make_shared<std::vector<std::string>>(
       std::min(remaining_count, kDownloadWindowBlockCount));
   const auto download_block = [=, &groups](size_t index, const Callback<>& on_block) {
-    fetch_objects(groups, "", {download->layout.block_ids[first_index + index]},
-                  [=](Result<std::vector<FetchedObject>> objects) {
-                    if (!objects.is_ok()) return on_block(objects.get_error());
-                    (*blocks)[index] = std::move(objects.get_value().front().content);
-                    on_block(std::monostate());
-                  });
+    fetch_objects(
+        groups, "", {download->layout.block_ids[first_index + index]},
+        [=](Result<std::vector<FetchedObject>> objects) {
+          if (!objects.is_ok()) return on_block(objects.get_error());
+          (*blocks)[index] = std::move(objects.get_value().front().content);
+          on_block(std::monostate());
+        },
+        download->is_bulk);
   };
   const auto write_blocks = [download, blocks] {
     for (const std::string& block : std::exchange(*blocks, {})) {
@@ -147,22 +150,24 @@ void download_blocks(ReplicaGroups& groups, const std::shared_ptr<Download>& dow
 }
 
 // Passes an artifact of one block to `on_content`, and writes any other by `write_part`.
-void download_artifact(ReplicaGroups& groups, const std::string& artifact_id,
+void download_artifact(ReplicaGroups& groups, const std::string& artifact_id, bool is_bulk,
                        const PartWriter& write_part,
                        const std::function<void(std::string)>& on_content,
                        const Callback<>& on_done) {
   groups.block_downloads.add_operation([=, &groups](const EventLoop::Task& release) {
     fetch_objects(
-        groups, "", {artifact_id}, [=, &groups](Result<std::vector<FetchedObject>> objects) {
+        groups, "", {artifact_id},
+        [=, &groups](Result<std::vector<FetchedObject>> objects) {
           release();
           if (!objects.is_ok()) return on_done(objects.get_error());
           auto& [kind, content] = objects.get_value().front();
           if (kind != ObjectKind::kBlockIndex) return on_content(std::move(content));
           download_blocks(groups,
-                          std::make_shared<Download>(
-                              Download{{artifact_id, decode_block_index(content)}, write_part}),
+                          std::make_shared<Download>(Download{
+                              {artifact_id, decode_block_index(content)}, write_part, is_bulk}),
                           on_done);
-        });
+        },
+        is_bulk);
   });
 }
 
@@ -186,7 +191,8 @@ void LedgerClient::put_artifact_file(const std::string& run_id, std::string path
 void LedgerClient::get_artifact(const std::string& artifact_id, Callback<std::string> on_bytes) {
   const auto bytes = std::make_shared<std::string>();
   download_artifact(
-      *groups_, artifact_id, [bytes](std::string_view part) { bytes->append(part); }, on_bytes,
+      *groups_, artifact_id, /*is_bulk=*/false,
+      [bytes](std::string_view part) { bytes->append(part); }, on_bytes,
       chain_callback(on_bytes, [=](std::monostate) { on_bytes(std::move(*bytes)); }));
 }
 
@@ -195,7 +201,7 @@ void LedgerClient::stream_artifact(const std::string& artifact_id, PartWriter wr
   const auto on_content = [=, this](std::string content) {
     groups_->scope.run_blocking_task(std::bind_front(write_part, std::move(content)), on_done);
   };
-  download_artifact(*groups_, artifact_id, write_part, on_content, on_done);
+  download_artifact(*groups_, artifact_id, /*is_bulk=*/true, write_part, on_content, on_done);
 }
 
 }  // namespace heddle

@@ -2,11 +2,14 @@
 
 #include "storage/ledger/chunk_write.h"
 #include "storage/ledger/storage_methods.h"
+#include "storage/ledger/summary_codec.h"
 
 namespace heddle {
 namespace {
 
 constexpr size_t kMaxConcurrentWriteBacks = 32;
+constexpr uint64_t kWriteBackBytes = uint64_t{512} << 10;
+constexpr size_t kMaxWriteBackChunkCount = 64;
 // A node beyond the majority is awaited until its request has this age.
 constexpr int64_t kSlowNodeTimeoutMs = 500;
 constexpr size_t kPrefetchDistance = 8;
@@ -68,10 +71,13 @@ void GroupFeed::refresh_entries(GroupNumbers run_numbers, const Callback<bool>& 
     // Overloaded nodes delay or refuse write-backs. A listing of all nodes makes those unnecessary,
     // because a majority then either has or lacks each chunk.
     list_nodes(/*awaits_all_nodes=*/true, [=, this](const Result<bool>&) {
+      auto planned = capture_result<std::vector<WriteBack>>([&] { return plan_write_backs(*ids); });
+      if (!planned.is_ok()) return on_done(planned.get_error());
+      const auto batches = std::make_shared<std::vector<WriteBack>>(std::move(planned.get_value()));
       run_operations(
-          write_backs_, ids->size(),
-          [=, this](size_t index, const Callback<>& on_chunk) {
-            write_back_chunk((*ids)[index], on_chunk);
+          write_backs_, batches->size(),
+          [=, this](size_t index, const Callback<>& on_batch) {
+            write_back_chunks((*batches)[index], on_batch);
           },
           chain_callback(on_done, [=](std::monostate) { on_done(is_caught_up); }));
     });
@@ -229,39 +235,59 @@ std::vector<ObjectId> GroupFeed::list_minority_chunks() const {
   return ids;
 }
 
-void GroupFeed::write_back_chunk(const ObjectId& id, const Callback<>& on_done) {
-  const auto chunk = minority_chunks_.find(parse_object_key(id));
-  if (chunk == minority_chunks_.end() || is_absent_from_majority(chunk->second)) {
-    return on_done(std::monostate());
-  }
-  if (delivered_.keys.contains(chunk->first)) {  // Another group has it on a majority.
-    minority_chunks_.erase(chunk);
-    return on_done(std::monostate());
-  }
-  const auto on_written = [this, id, on_done](const Result<>& result) {
-    if (result.is_ok()) deliver_chunk(parse_object_key(id));
-    on_done(result);
-  };
-  // The read starts at a node that has the chunk, so that it does not wait for a lost one.
-  for (size_t node = 0; node < listings_.size(); ++node) {
-    if ((chunk->second.holders >> node & 1) != 0 &&
-        listings_[node].state >= ListingState::kFinished) {
-      replicas_.preferred_node_index = node;
+std::vector<GroupFeed::WriteBack> GroupFeed::plan_write_backs(const std::vector<ObjectId>& ids) {
+  std::vector<WriteBack> batches;
+  std::map<size_t, size_t> open_indexes_by_node;
+  ChunkSummary summary;
+  for (const ObjectId& id : ids) {
+    const auto chunk = minority_chunks_.find(parse_object_key(id));
+    if (chunk == minority_chunks_.end() || is_absent_from_majority(chunk->second)) continue;
+    if (delivered_.keys.contains(chunk->first)) {  // Another group has it on a majority.
+      minority_chunks_.erase(chunk);
+      continue;
+    }
+    // The read starts at a node that has the chunk, so that it does not wait for a lost one.
+    size_t holder = replicas_.preferred_node_index;
+    for (size_t node = 0; node < listings_.size(); ++node) {
+      if ((chunk->second.holders >> node & 1) != 0 &&
+          listings_[node].state >= ListingState::kFinished) {
+        holder = node;
+      }
+    }
+    const auto [open_index, is_new] = open_indexes_by_node.try_emplace(holder, batches.size());
+    if (is_new) batches.push_back({holder});
+    WriteBack& batch = batches[open_index->second];
+    batch.ids.push_back(id);
+    decode_summary(chunk->second.entry.summary, summary);
+    batch.size_bytes += summary.size_bytes;
+    if (batch.size_bytes >= kWriteBackBytes || batch.ids.size() == kMaxWriteBackChunkCount) {
+      open_indexes_by_node.erase(open_index);
     }
   }
-  fetch_objects(replicas_, run_id_, {id},
-                scope_.bind_callback([=, this](Result<std::vector<FetchedObject>> bytes) {
-                  if (bytes.is_ok()) {
-                    return write_chunks(
-                        groups_, {std::move(bytes.get_value().front().content)},
-                        choose_write_back_group(groups_, replicas_.group_number, run_numbers_),
-                        scope_.bind_callback(on_written));
-                  }
-                  // A chunk that a caught-up majority lacks has not been acknowledged.
-                  if (bytes.get_error().get_code() == ErrorCode::kNotFound)
-                    return on_done(std::monostate());
-                  on_done(bytes.get_error());
-                }));
+  return batches;
+}
+
+void GroupFeed::write_back_chunks(const WriteBack& batch, const Callback<>& on_done) {
+  const Callback<> on_written = chain_callback(on_done, [this, batch, on_done](std::monostate) {
+    for (const ObjectId& id : batch.ids) deliver_chunk(parse_object_key(id));
+    on_done(std::monostate());
+  });
+  const auto on_fetched = [=, this](Result<std::vector<FetchedObject>> objects) {
+    if (objects.is_ok()) {
+      std::vector<std::string> chunks;
+      for (FetchedObject& object : objects.get_value()) chunks.push_back(std::move(object.content));
+      return write_chunks(groups_, std::move(chunks),
+                          choose_write_back_group(groups_, replicas_.group_number, run_numbers_),
+                          scope_.bind_callback(on_written));
+    }
+    if (objects.get_error().get_code() != ErrorCode::kNotFound) return on_done(objects.get_error());
+    // A chunk that a caught-up majority lacks has not been acknowledged.
+    if (batch.ids.size() == 1) return on_done(std::monostate());
+    const Callback<> on_chunk = join_callbacks(batch.ids.size(), on_done);
+    for (const ObjectId& id : batch.ids) write_back_chunks({batch.holder, {id}}, on_chunk);
+  };
+  replicas_.preferred_node_index = batch.holder;
+  fetch_objects(replicas_, run_id_, batch.ids, scope_.bind_callback(on_fetched));
 }
 
 void GroupFeed::deliver_chunk(const ObjectKey& key) {

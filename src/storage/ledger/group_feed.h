@@ -52,6 +52,13 @@ class GroupFeed {
     ChunkEntry entry;
   };
 
+  // Chunks that share one read and one write.
+  struct WriteBack {
+    size_t holder = 0;
+    std::vector<ObjectId> ids;
+    uint64_t size_bytes = 0;
+  };
+
   struct Page;
 
   static Page parse_page(const std::string& response_bytes);
@@ -70,7 +77,9 @@ class GroupFeed {
   bool is_absent_from_majority(const MinorityChunk& chunk) const;
   // Those that a node of the listed majority has, sorted.
   std::vector<ObjectId> list_minority_chunks() const;
-  void write_back_chunk(const ObjectId& id, const Callback<>& on_done);
+  // Omits the chunks of `ids` that need no write-back. Throws kCorruptData.
+  std::vector<WriteBack> plan_write_backs(const std::vector<ObjectId>& ids);
+  void write_back_chunks(const WriteBack& batch, const Callback<>& on_done);
   void deliver_chunk(const ObjectKey& key);
 
   ReplicaGroups& groups_;

@@ -129,7 +129,7 @@ void LedgerClient::get_chunk(const std::string& run_id, const ObjectId& chunk_id
 }
 
 void LedgerClient::get_chunks(const std::string& run_id, std::vector<ObjectId> chunk_ids,
-                              Callback<std::vector<std::string>> on_chunks, bool spreads_load) {
+                              Callback<std::vector<std::string>> on_chunks, bool is_bulk) {
   const auto on_objects = [on_chunks](std::vector<FetchedObject> objects) {
     std::vector<std::string> chunks;
     chunks.reserve(objects.size());
@@ -138,7 +138,7 @@ void LedgerClient::get_chunks(const std::string& run_id, std::vector<ObjectId> c
   };
   fetch_objects(*groups_, run_id, std::move(chunk_ids),
                 chain_callback<std::vector<FetchedObject>>(std::move(on_chunks), on_objects),
-                spreads_load);
+                is_bulk);
 }
 
 void LedgerClient::copy_chunks(const ChunkCopy& copy, const Callback<GroupNumbers>& on_groups) {

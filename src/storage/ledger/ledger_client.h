@@ -30,6 +30,8 @@ struct LedgerClientOptions {
   // Yields a map with every change from before the call. If unset, update_storage_map must have
   // received the current one.
   std::function<void(Callback<StorageMap>)> read_storage_map;
+  // For workers: it spreads their handshakes with a restarted node, which then recovers first.
+  bool reconnects_late = false;
 };
 
 // Chunks of one run, to be stored with the same records under a program of another run.
@@ -72,9 +74,10 @@ class LedgerClient {
   void get_chunk(const std::string& run_id, const ObjectId& chunk_id,
                  const Callback<std::string>& on_bytes);
   // Fails with kNotFound if one of the chunks is not stored. Concurrent reads of bulk data should
-  // set `spreads_load`, which first asks the node with the fewest unanswered reads.
+  // set `is_bulk`, which first asks the node with the fewest unanswered reads, and queues them
+  // apart from other reads.
   void get_chunks(const std::string& run_id, std::vector<ObjectId> chunk_ids,
-                  Callback<std::vector<std::string>> on_chunks, bool spreads_load = false);
+                  Callback<std::vector<std::string>> on_chunks, bool is_bulk = false);
   // The storage nodes copy the chunks themselves. Yields the groups that the target run must list,
   // possibly before it returns. With several groups, it omits the chunks of those that refuse them.
   void copy_chunks(const ChunkCopy& copy, const Callback<GroupNumbers>& on_groups);

@@ -29,8 +29,9 @@ LocalReplica::LocalReplica(EventLoop& loop, const StorageNodeOptions& options, s
       on_disk_failure_(std::move(on_disk_failure)),
       epoch_(options.storage_node_names.size()),
       runs_(std::move(runs)),
-      validations_(loop, std::min(options.max_validation_count, kMaxConcurrentValidations)),
+      validations_(loop, std::min(options.max_bulk_thread_count, kMaxConcurrentValidations)),
       reads_(loop, kMaxConcurrentReads),
+      bulk_reads_(loop, std::min(options.max_bulk_thread_count, kMaxConcurrentReads)),
       compactions_(loop, 1),
       scope_(loop) {
   epoch_[node_index] = loop.generate_random_number() | 1;
@@ -79,8 +80,17 @@ void LocalReplica::write_objects(std::vector<StoreWrite> writes, Callback<WriteS
   auto batch = std::make_shared<std::vector<StoreWrite>>(std::move(writes));
   add_validation(run_id, [this, batch, group](const EventLoop::Task& release) {
     scope_.run_blocking_task<std::monostate>(
-        [batch] {
-          for (StoreWrite& write : *batch) validate_write(write);
+        [store = store_, batch] {
+          for (StoreWrite& write : *batch) {
+            // A write-back or a retry often precedes another copy of the chunk.
+            if (write.object && !write.is_repair &&
+                store->has_object(write.run_id, ObjectKind::kChunk, write.object->id()) &&
+                static_cast<ObjectKind>(write.object->kind()) == ObjectKind::kChunk) {
+              write.object->clear_content();
+            } else {
+              validate_write(write);
+            }
+          }
           return std::monostate();
         },
         [this, batch, group, release](const Result<>& result) {
@@ -175,12 +185,13 @@ void LocalReplica::report_failure() {
   });
 }
 
-void LocalReplica::run_read(std::function<void(const ObjectStore&)> read, Callback<> on_done) {
-  if (reads_.get_waiting_count() >= kMaxWaitingReads) {
+void LocalReplica::run_read(OperationQueue& queue, std::function<void(const ObjectStore&)> read,
+                            Callback<> on_done) {
+  if (queue.get_waiting_count() >= kMaxWaitingReads) {
     return on_done(Error(ErrorCode::kUnavailable,
                          fmt::format("overloaded: {} reads are queued", kMaxWaitingReads)));
   }
-  reads_.add_operation(
+  queue.add_operation(
       [this, read = std::move(read), on_done = std::move(on_done)](const EventLoop::Task& release) {
         scope_.run_blocking_task<std::monostate>(
             [store = store_, read] {

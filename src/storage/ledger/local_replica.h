@@ -51,15 +51,19 @@ class LocalReplica {
   // any, and runs after get_runs reflects the writes.
   void write_objects(std::vector<StoreWrite> writes, Callback<WriteStatus> on_status);
 
-  // Runs `read` off the loop. Fails with kUnavailable if too many reads are waiting.
+  // Runs `read` off the loop. Fails with kUnavailable if too many reads are waiting. Bulk reads
+  // have their own queue.
   template <typename Value>
-  void read_store(std::function<Value(const ObjectStore&)> read, Callback<Value> on_value) {
+  void read_store(std::function<Value(const ObjectStore&)> read, Callback<Value> on_value,
+                  bool is_bulk = false) {
     auto value = std::make_shared<Value>();
-    run_read([value, read = std::move(read)](const ObjectStore& store) { *value = read(store); },
-             [value, on_value = std::move(on_value)](const Result<>& result) {
-               if (!result.is_ok()) return on_value(result.get_error());
-               on_value(std::move(*value));
-             });
+    run_read(
+        is_bulk ? bulk_reads_ : reads_,
+        [value, read = std::move(read)](const ObjectStore& store) { *value = read(store); },
+        [value, on_value = std::move(on_value)](const Result<>& result) {
+          if (!result.is_ok()) return on_value(result.get_error());
+          on_value(std::move(*value));
+        });
   }
 
  private:
@@ -80,7 +84,8 @@ class LocalReplica {
 
   double estimate_validation_wait_ms(const std::string& run_id) const;
   void add_validation(const std::string& run_id, OperationQueue::Operation validation);
-  void run_read(std::function<void(const ObjectStore&)> read, Callback<> on_done);
+  void run_read(OperationQueue& queue, std::function<void(const ObjectStore&)> read,
+                Callback<> on_done);
   void start_commit();
   void finish_commit(const std::vector<WriteGroup>& groups, Result<CommitResult> result);
   void request_compaction();
@@ -107,6 +112,7 @@ class LocalReplica {
   OperationQueue validations_;
   std::map<std::string, RunValidations> validations_by_run_;  // The catalog has the empty run ID.
   OperationQueue reads_;
+  OperationQueue bulk_reads_;
   OperationQueue compactions_;
   uint64_t pending_compaction_count_ = 0;
   uint64_t finished_compaction_count_ = 0;

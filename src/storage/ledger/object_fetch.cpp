@@ -41,7 +41,7 @@ FetchedBatch verify_batch(const v1::GetObjectsRequest& request, const std::strin
 struct FetchState {
   std::string run_id;
   std::vector<ObjectId> ids;  // An ID may occur repeatedly.
-  bool spreads_load = false;
+  bool is_bulk = false;
   Callback<std::vector<FetchedObject>> on_objects;  // Null once the fetch has finished.
   std::set<ObjectId> missing_ids{ids.begin(), ids.end()};
   std::map<ObjectId, FetchedObject> objects_by_id;
@@ -95,14 +95,15 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
     const std::vector<size_t>& counts = replicas_.unanswered_read_counts;
     const auto least_busy = std::ranges::min_element(counts);
     const size_t preferred = replicas_.preferred_node_index;
-    return state_->spreads_load && *least_busy < counts[preferred] ? least_busy - counts.begin()
-                                                                   : preferred;
+    return state_->is_bulk && *least_busy < counts[preferred] ? least_busy - counts.begin()
+                                                              : preferred;
   }
 
   void start_round() {
     const auto request = std::make_shared<v1::GetObjectsRequest>();
     request->set_run_id(state_->run_id);
     request->set_skips_absent(true);
+    request->set_is_bulk(state_->is_bulk);
     for (auto id = state_->missing_ids.upper_bound(last_absent_id_);
          id != state_->missing_ids.end() &&
          request->ids_size() < storage_methods::kMaxRequestedObjectCount;
@@ -226,24 +227,24 @@ void fetch_objects(ReplicaSet& replicas, const std::string& run_id, std::vector<
 
 // An absence counts only under the current map, since a newer one may have a further group.
 void fetch_objects(ReplicaGroups& groups, const std::string& run_id, std::vector<ObjectId> ids,
-                   Callback<std::vector<FetchedObject>> on_objects, bool spreads_load) {
+                   Callback<std::vector<FetchedObject>> on_objects, bool is_bulk) {
   std::vector<ReplicaSet*> holders;
   for (const uint32_t number : groups.list_groups(GroupState::kClosed)) {
     holders.push_back(&groups.get_replicas(number));
   }
   const auto on_result =
-      [&groups, run_id, ids, on_objects = std::move(on_objects), spreads_load,
+      [&groups, run_id, ids, on_objects = std::move(on_objects), is_bulk,
        version = groups.get_map().version](Result<std::vector<FetchedObject>> objects) {
         const bool is_absent =
             !objects.is_ok() && objects.get_error().get_code() == ErrorCode::kNotFound;
         if (objects.is_ok() || (!is_absent && version == 0)) return on_objects(std::move(objects));
         groups.refresh_map([=, &groups, error = objects.get_error()](const Result<>& refreshed) {
           if (groups.get_map().version != version)
-            return fetch_objects(groups, run_id, ids, on_objects, spreads_load);
+            return fetch_objects(groups, run_id, ids, on_objects, is_bulk);
           on_objects(is_absent && !refreshed.is_ok() ? refreshed.get_error() : error);
         });
       };
-  fetch_from_groups(holders, {run_id, std::move(ids), spreads_load, on_result});
+  fetch_from_groups(holders, {run_id, std::move(ids), is_bulk, on_result});
 }
 
 }  // namespace heddle

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxConcurrentUploads = 16;
 // With 1,000 workers on 3 nodes, each node then buffers at most 667 blocks.
 constexpr size_t kMaxConcurrentDownloads = 2;
+constexpr int kLateReconnectDelayMs = 3'000;
 constexpr int64_t kMapRequestIntervalMs = 1'000;
 constexpr int64_t kWriteFailureMemoryMs = 10'000;
 // A worker rarely has two writes in flight, so only their duration shows that a group is busy.
@@ -137,8 +138,15 @@ ReplicaGroups::ReplicaGroups(EventLoop& loop, Transport& transport, LedgerClient
       block_uploads(loop, kMaxConcurrentUploads),
       block_downloads(loop, kMaxConcurrentDownloads),
       scope(loop) {
-  replicas_by_group_.try_emplace(kFirstGroupNumber, loop, transport, kFirstGroupNumber,
-                                 this->options.storage_node_names, this->options.timeout_ms);
+  add_group(kFirstGroupNumber, this->options.storage_node_names);
+}
+
+void ReplicaGroups::add_group(uint32_t number, const std::vector<std::string>& node_names) {
+  replicas_by_group_.try_emplace(number, scope.get_loop(), transport, number, node_names,
+                                 options.timeout_ms);
+  if (!options.reconnects_late) return;
+  for (const std::string& name : node_names)
+    transport.set_max_reconnect_delay(name, kLateReconnectDelayMs);
 }
 
 GroupNumbers ReplicaGroups::list_groups(GroupState max_state) const {
@@ -150,8 +158,7 @@ void ReplicaGroups::update_map(const StorageMap& map) {
   map_ = map;
   for (const StorageGroup& group : map_.groups) {
     for (const auto& [name, address] : group.addresses) transport.add_node_address(name, address);
-    replicas_by_group_.try_emplace(group.number, scope.get_loop(), transport, group.number,
-                                   group.list_node_names(), options.timeout_ms);
+    add_group(group.number, group.list_node_names());
   }
 }
 

@@ -38,6 +38,8 @@ class ReplicaGroups {
   TaskScope scope;
 
  private:
+  void add_group(uint32_t number, const std::vector<std::string>& node_names);
+
   StorageMap map_;
   std::map<uint32_t, ReplicaSet> replicas_by_group_;
   std::optional<int64_t> map_request_time_ms_;
@@ -73,9 +75,9 @@ struct FetchedObject {
 
 // Reads and verifies the chunks of `run_id`, or artifact objects if it is empty, from any nodes
 // that have them. Fails with kNotFound if a caught-up majority of every group lacks one.
-// `spreads_load` is as in LedgerClient::get_chunks.
+// `is_bulk` is as in LedgerClient::get_chunks.
 void fetch_objects(ReplicaGroups& groups, const std::string& run_id, std::vector<ObjectId> ids,
-                   Callback<std::vector<FetchedObject>> on_objects, bool spreads_load = false);
+                   Callback<std::vector<FetchedObject>> on_objects, bool is_bulk = false);
 // The same from one group. Fails with kUnavailable if the group is retired and lacks an object.
 void fetch_objects(ReplicaSet& replicas, const std::string& run_id, std::vector<ObjectId> ids,
                    Callback<std::vector<FetchedObject>> on_objects);

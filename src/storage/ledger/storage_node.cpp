@@ -372,6 +372,7 @@ class StorageNode::Service {
       throw Error(ErrorCode::kInvalidInput,
                   "run_id does not match the method, or the request has too many IDs");
     }
+    const bool is_bulk = request.is_bulk();
     get_open_replica().read_store<v1::GetObjectsResponse>(
         [request = std::move(request), is_caught_up = is_caught_up()](const ObjectStore& store) {
           v1::GetObjectsResponse response = store.read_objects(request);
@@ -381,7 +382,8 @@ class StorageNode::Service {
         [this, respond](Result<v1::GetObjectsResponse> response) {
           if (response.is_ok()) response.get_value().set_is_retired(is_retired());
           respond(std::move(response));
-        });
+        },
+        is_bulk);
   }
 
   template <auto kListPage, typename Response>

@@ -19,8 +19,9 @@ struct StorageNodeOptions {
   int64_t peer_timeout_ms = 3'000;
   int64_t scrub_interval_ms = 86'400'000;
   uint64_t max_queued_bytes = uint64_t{128} << 20;  // Writes beyond this are refused.
-  // More validations than cores would only take CPU time from the threads that answer queries.
-  size_t max_validation_count = SIZE_MAX;
+  // For validations, and again for bulk reads. More than the cores would only take CPU time from
+  // the threads that answer queries.
+  size_t max_bulk_thread_count = SIZE_MAX;
   // Optional. It runs if the store is damaged or does not open. The node then tries again.
   std::function<void(const Error&)> on_store_failure;
   // If set, the node serves and merges nothing before an OriginCheck has accepted its store.

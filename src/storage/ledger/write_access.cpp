@@ -37,14 +37,16 @@ void restrict_request(const Caller& caller, v1::PutObjectRequest& request) {
   request.set_may_use_reserve(false);
   if (static_cast<ObjectKind>(request.object().kind()) != ObjectKind::kChunk) {
     request.set_is_write_back(false);
+    request.clear_further_chunks();
     return check_team_suffix(caller, request.run_id());
   }
-  if (!request.is_write_back() || !request.further_chunks().empty()) {
+  if (!request.is_write_back()) {
     throw Error(ErrorCode::kPermissionDenied,
                 fmt::format("user {} may not store chunks; only workers and administrators may",
                             caller.user_name));
   }
   request.mutable_object()->clear_content();
+  for (v1::StorageObject& chunk : *request.mutable_further_chunks()) chunk.clear_content();
 }
 
 void restrict_request(const Caller& caller, const v1::CopyChunksRequest& request) {

@@ -59,7 +59,7 @@ class ChunkStream : public std::enable_shared_from_this<ChunkStream> {
                          }
                          on_done(std::monostate());
                        }),
-                       /*spreads_load=*/true);
+                       /*is_bulk=*/true);
   }
 
   LedgerClient& ledger_;

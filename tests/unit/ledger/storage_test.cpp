@@ -327,7 +327,7 @@ TEST(StorageTest, NodeThatRefusesUploadsGetsAboutOneASecond) {
 TEST(StorageTest, SlowNodeQueuesNoWritesBeyondTheirTimeout) {
   constexpr int kClientCount = 100;
   StorageCluster cluster(1);
-  cluster.node_options.max_validation_count = 1;
+  cluster.node_options.max_bulk_thread_count = 1;
   cluster.start_node(0);
   cluster.simulation.run_for(100);
   cluster.get_process(0).max_blocking_delay_us = 250'000;
@@ -348,6 +348,50 @@ TEST(StorageTest, SlowNodeQueuesNoWritesBeyondTheirTimeout) {
   }
   cluster.simulation.run_for(100'000);
   EXPECT_GT(stored_count, 200);  // The node has validated 400 writes.
+}
+
+TEST(StorageTest, DownloadsDoNotDelayAListing) {
+  StorageCluster cluster(1);
+  const std::string id = cluster.simulation
+                             .await_result<std::string>(std::bind_front(
+                                 &LedgerClient::put_artifact, &cluster.ledger, "run", "program"))
+                             .get_value();
+  cluster.get_process(0).max_blocking_delay_us = 50'000;
+  std::list<LedgerClient> clients;
+  for (int count = 0; count < 500; ++count) {
+    clients
+        .emplace_back(cluster.client_node, cluster.client_node, LedgerClientOptions{cluster.names})
+        .stream_artifact(
+            id, [](std::string_view) {}, [](const Result<>&) {});
+  }
+  cluster.simulation.run_for(10);
+  const int64_t start_time_ms = cluster.simulation.get_time_ms();
+  RunVerifier verifier(cluster.ledger, "run", {{}});
+  cluster.refresh_verifier(verifier).get_value();
+  EXPECT_LT(cluster.simulation.get_time_ms() - start_time_ms, 200);
+}
+
+TEST(StorageTest, ChunksOfOneNodeShareTheirWriteBacks) {
+  constexpr int kChunkCount = 200;
+  StorageCluster cluster(3);
+  cluster.simulation.drops_request = [](const std::string& source, const std::string& destination,
+                                        const std::string&) {
+    return source != "client" || destination == "storage-2";
+  };
+  put_chunks(cluster, 0, kChunkCount);
+  cluster.simulation.drops_request = [](const std::string& source, const std::string& destination,
+                                        const std::string&) {
+    return source != "client" || destination == "storage-0";
+  };
+  int write_count = 0;
+  cluster.simulation.observe_call = [&](const ObservedCall& call) {
+    write_count += call.destination == "storage-2" && call.path.ends_with("PutChunk");
+  };
+  RunVerifier verifier(cluster.ledger, "run", {{}});
+  cluster.refresh_verifier(verifier).get_value();
+  EXPECT_EQ(verifier.get_chunk_count(), uint64_t{kChunkCount});
+  EXPECT_EQ(cluster.get_status(2).object_count, uint64_t{kChunkCount});
+  EXPECT_LT(write_count, kChunkCount / 10);
 }
 
 TEST(StorageTest, BacklogOfOneRunDoesNotDelayAnotherRun) {
