@@ -9,6 +9,7 @@ ChunkReader::ChunkReader(std::string_view chunk_bytes) {
   require_valid(columns_.flags.size() == header_.record_count &&
                     columns_.fingerprints.size() == header_.record_count * sizeof(uint64_t),
                 "a chunk's columns do not match its record count");
+  record_.header = &header_;
   prefixes_ = BinaryReader(columns_.prefixes);
   spans_ = BinaryReader(columns_.spans);
   texts_ = BinaryReader(columns_.texts);

@@ -47,6 +47,8 @@ struct RecordFindings {
   }
 };
 
+struct ChunkHeader;
+
 // Methods that decode throw kCorruptData.
 struct EncodedRecord {
   Prefix prefix;
@@ -56,6 +58,7 @@ struct EncodedRecord {
   std::string_view spans;
   std::string_view details;  // A Divergence, a blocked cause, RecordFindings or nothing.
   std::string_view output;
+  const ChunkHeader* header = nullptr;  // Of the chunk that it was read from, if any.
 
   bool has_flag(RecordFlag flag) const { return (flags & flag) != 0; }
   bool is_explored() const { return (flags & (kDivergedFlag | kBlockedFlag)) == 0; }

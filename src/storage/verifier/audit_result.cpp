@@ -43,6 +43,10 @@ void AuditResult::merge_result(const AuditResult& other) {
     entry->second.first_prefix = std::min(entry->second.first_prefix, other_group.first_prefix);
   }
 
+  if (other.first_conflict && (!first_conflict || other.first_conflict->second.range.begin <
+                                                      first_conflict->second.range.begin)) {
+    first_conflict = other.first_conflict;
+  }
   counts.divergence_count += other.counts.divergence_count;
   std::ranges::copy(other.diverged_prefixes, std::back_inserter(diverged_prefixes));
   std::ranges::copy(other.counts.divergences, std::back_inserter(counts.divergences));

@@ -4,8 +4,10 @@
 #include <vector>
 
 #include "search/chunk/tally.h"
+#include "search/schedule/pass.h"
 #include "search/schedule/tree.h"
 #include "storage/verifier/program_result.h"
+#include "storage/verifier/record_conflict.h"
 
 namespace heddle {
 
@@ -20,6 +22,8 @@ struct AuditResult {
   ProgramResult counts;  // Without the fields that ProgramCoverage::make_result sets.
   Tally tally;
   std::vector<Prefix> diverged_prefixes;  // All of them; `counts` lists only the first.
+  // The first prefix with two different explored records, and a pass that visits it.
+  std::optional<std::pair<PassId, RecordConflict>> first_conflict;
   std::map<std::string, BlockedGroup> blocked_groups;  // By cause.
   uint32_t lowest_unexplored_preemption_count = UINT32_MAX;
   size_t lowest_unexplored_length = SIZE_MAX;

@@ -2,20 +2,14 @@
 // that has blocked subtrees, counts only in parts of its range.
 #pragma once
 
-#include <array>
 #include <span>
 #include <vector>
 
 #include "search/chunk/chunk_summary.h"
 #include "storage/ledger/ledger_client.h"
+#include "storage/verifier/record_conflict.h"
 
 namespace heddle {
-
-// Two chunks differ in the record at the first key of `range`, or else in a later one.
-struct RecordConflict {
-  KeyRange range;
-  std::array<std::string, 2> worker_names;  // Empty for a chunk that names none.
-};
 
 struct Overlap {
   ChunkScope scope;

@@ -17,7 +17,14 @@ std::function<void(const Callback<AuditResult>&)> ResultBuilder::prepare_audit()
   const auto audit_all_chunks = [this, version = coverage_.get_chunk_set().get_version()](
                                     const Callback<AuditResult>& on_result) {
     if (!audit_) audit_ = std::make_unique<SegmentedAudit>(context_, coverage_.get_limits());
-    audit_->audit_chunks(coverage_.get_chunk_set().copy_bytes(version), on_result);
+    audit_->audit_chunks(
+        coverage_.get_chunk_set().copy_bytes(version),
+        chain_callback<AuditResult>(on_result, [this, on_result](AuditResult result) {
+          if (const auto& conflict = result.first_conflict; conflict && on_conflict_) {
+            std::exchange(on_conflict_, nullptr)(conflict->first, conflict->second);
+          }
+          on_result(std::move(result));
+        }));
   };
   std::optional<SummaryAuditPlan> planned = plan_summary_audit(coverage_);
   // A SegmentedAudit keeps its results for the next one, so it is better for most of the chunks.

@@ -11,8 +11,12 @@ class ResultBuilder {
   // Yields the exact result of the chunks at its creation. `coverage` may change meanwhile.
   using DeferredResult = std::function<void(const Callback<ProgramResult>&)>;
 
-  ResultBuilder(const AuditContext& context, ProgramCoverage& coverage)
-      : context_(context), coverage_(coverage) {}
+  using ConflictHandler = std::function<void(PassId, const RecordConflict&)>;
+
+  // `on_conflict` runs once, when an audit first finds a conflict. The digests that compare two
+  // passes name no record and no worker.
+  ResultBuilder(const AuditContext& context, ProgramCoverage& coverage, ConflictHandler on_conflict)
+      : context_(context), coverage_(coverage), on_conflict_(std::move(on_conflict)) {}
 
   // As in RunVerifier. One call at a time, and `coverage` must not change during it. An audit that
   // has not ended at `deadline_ms` continues in the background, for a later call.
@@ -53,6 +57,7 @@ class ResultBuilder {
 
   const AuditContext& context_;
   ProgramCoverage& coverage_;
+  ConflictHandler on_conflict_;  // Null once it has run.
   // The last one, if it needed no audit and has no outputs, which can be large.
   std::unique_ptr<ProgramResult> live_result_;
   // Most programs need neither.

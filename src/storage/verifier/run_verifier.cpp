@@ -53,8 +53,12 @@ class RunVerifier::State {
         audit_context_{ledger, scope_, run_id_, segment_queue_, audit_segment_bytes},
         scope_(ledger.get_loop()) {
     builders_.reserve(programs_.size());
-    for (ProgramCoverage& program : programs_) {
-      builders_.emplace_back(audit_context_, program);
+    for (uint32_t index = 0; index < programs_.size(); ++index) {
+      builders_.emplace_back(audit_context_, programs_[index],
+                             [this, index](PassId pass, const RecordConflict& conflict) {
+                               if (observer_.on_conflict)
+                                 observer_.on_conflict(index, pass, conflict);
+                             });
     }
   }
 

@@ -58,7 +58,7 @@ struct ListingRequest {
 struct ChunkSummary;
 struct RecordConflict;
 
-// Both functions run during a refresh.
+// Both functions run during a refresh, and on_conflict also at the end of an audit.
 struct VerifierObserver {
   std::function<void(const ChunkSummary&)> on_chunk;
   std::function<void(uint32_t program_index, PassId, const RecordConflict&)> on_conflict;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "search/chunk/chunk.h"
 #include "search/chunk/span_codec.h"
 #include "search/schedule/binary_codec.h"
 #include "search/schedule/outcome.h"
@@ -17,6 +18,15 @@ std::string describe_record(const EncodedRecord& record) {
   return fmt::format("outcome {}, fingerprint {:016x}, record hash {:016x}",
                      get_outcome_name(record.get_outcome()), record.fingerprint,
                      record.compute_hash());
+}
+
+std::pair<PassId, RecordConflict> make_conflict(const EncodedRecord& left,
+                                                const EncodedRecord& right) {
+  const ChunkScope& scope = left.header->scope;
+  return {
+      make_pass_id(scope.max_switches, scope.pass),
+      {{left.prefix},
+       {left.header->statistics.timing.worker_name, right.header->statistics.timing.worker_name}}};
 }
 
 // One copy of each kind, among the copies of one prefix.
@@ -78,6 +88,9 @@ void TreeAuditor::add_copies(std::span<const EncodedRecord* const> copies) {
   if (diverged != nullptr) {
     add_unexplored_record(*diverged, diverged->decode_record().divergence);
   } else if (conflicting != nullptr) {
+    if (is_in_range_ && !result_.first_conflict) {
+      result_.first_conflict = make_conflict(*explored, *conflicting);
+    }
     add_unexplored_record(
         *explored, Divergence{{}, describe_record(*explored), describe_record(*conflicting)});
   } else if (explored == nullptr) {

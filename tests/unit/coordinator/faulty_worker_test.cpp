@@ -1,5 +1,5 @@
 // Checks, trials and `resume --without-worker`.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <algorithm>
 #include <random>
@@ -73,7 +73,7 @@ TEST(FaultyWorkerTest, WorkerWithOnePercentOfWrongRecordsIsNamed) {
   EXPECT_EQ(report.run.faulty_workers, Names{"worker-2"});
 }
 
-// A known issue. The verifier compares passes by their digests, which name no range and no worker.
+// The verifier compares passes by their digests, so only the audit finds the range and the workers.
 TEST(FaultyWorkerTest, ConflictBetweenTwoPassesStartsATrial) {
   CheckCounter checks;
   SimulatedCluster cluster;
@@ -88,8 +88,7 @@ TEST(FaultyWorkerTest, ConflictBetweenTwoPassesStartsATrial) {
   // One slot runs it in a few milliseconds, so it has no split and no regular check.
   const std::string run_id = cluster.submit_run({{kSmallProgram.model, {2}, 2}}, {.max_slots = 1});
   ASSERT_EQ(cluster.wait_for_run(run_id).run.seal.divergence_count, 1);
-  const bool has_run_trial = checks.get_count() > 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_run_trial), "has_run_trial");
+  EXPECT_GT(checks.get_count(), 0);
 }
 
 class FaultyWorkerResumeTest : public testing::TestWithParam<bool> {};
