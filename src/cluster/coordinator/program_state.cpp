@@ -96,13 +96,15 @@ void ProgramState::set_deepening_limit(uint32_t limit) {
   add_passes(sweep_length);
 }
 
-// A prediction from the root alone can be far too high, and prefix length 1 precedes the samples.
+// A prediction from the root alone can be far too high, and a short prefix length 1 precedes
+// the samples.
 void ProgramState::set_plan(const ProgramPlan& plan) {
   plan_ = plan;
   has_new_plan_ = true;
   const bool is_certain = !plan.is_borderline || (work_.tree && work_.tree->executed_count > 0);
-  assignment_.set_interleaves_samples(plan.is_oversized && is_certain &&
-                                      (get_next_length() > 1 || plan.rank > 0));
+  const bool awaits_first_length = get_next_length() == 1 && plan.rank == 0 &&
+                                   plan.unit_core_ms < kTuning.passes.min_sampled_first_length_ms;
+  assignment_.set_interleaves_samples(plan.is_oversized && is_certain && !awaits_first_length);
 }
 
 void ProgramState::update_deepening_limit(double slot_count) {

@@ -82,6 +82,8 @@ struct SchedulingTuning {
     int64_t chain_warm_up_ms = 10'000;
     // A sweep that ends this soon is not interrupted for deepening passes.
     double min_interrupted_sweep_ms = 500;
+    // A longer prefix length 1 may take the whole deadline, so samples run beside it.
+    double min_sampled_first_length_ms = 10'000;
   } passes;
 
   struct Estimates {

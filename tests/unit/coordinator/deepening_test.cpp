@@ -102,6 +102,19 @@ TEST(DeepeningTest, OnlyAnOversizedProgramSpendsAFifthOfItsTimeOnSamples) {
   EXPECT_EQ(report.result.programs[1].statistics.interleaved_sample_count, 0);
 }
 
+TEST(DeepeningTest, SamplesRunBesideAFirstLengthThatTakesMostOfTheDeadline) {
+  SimulatedProgram program = kOversizedProgram;
+  program.schedule_time_us = 100'000;
+  const auto first_length_ms = 100 * std::ssize(enumerate_synthetic_records(program.model, {2, 1}));
+  SimulatedCluster cluster({.storage_count = 1, .worker_count = 1});
+  const std::string run_id = cluster.submit_run({program}, {.deadline_ms = 2 * first_length_ms});
+  cluster.simulation.run_for(first_length_ms / 2);
+  cluster.cancel_run(run_id);
+  const ProgramResult result = cluster.wait_for_run(run_id).result.programs[0];
+  EXPECT_EQ(result.completed_switches, 0);
+  EXPECT_GT(result.statistics.interleaved_sample_count, result.schedule_count / 8);
+}
+
 TEST(DeepeningTest, FailFastGivesThePassesAMinuteToReachASampledBug) {
   for (const size_t bug_length : {2, 5}) {
     SimulatedCluster cluster({.worker_count = 1});
