@@ -15,10 +15,11 @@ KINDS_BY_SCENARIO = {
     "null": {"crash"},
     "unmapped": {"crash"},
     "returned": {"use_after_free"},
+    "scope": {"use_after_free"},
     "compare_limit": {"hang"},
     "node_limit": {"hang"},
 }
-MAX_STEP_ACCESSES = 1_000_000
+MAX_STEP_ACCESSES = 10_000_000
 
 
 @pytest.mark.usefixtures("unconditional_memoization")

@@ -40,6 +40,10 @@ inline constexpr AddressRange kCodeCache{kTranslatorData.end, 0x7f00'0000};
 inline constexpr uint64_t kShadowDistance = 0x4000'0000'0000 + HEDDLE_SHADOW_SKEW;
 inline constexpr AddressRange kPageFlags{kGuestBegin / kPageSize, kGuestMemory.end / kPageSize};
 inline constexpr AddressRange kLineFlags{kGuestBegin / kLineSize, kGuestMemory.end / kLineSize};
+// The line marks are this far below the flags, and in other sets of the caches.
+inline constexpr uint64_t kLineMarksDistance = kGuestMemory.size() / kLineSize + 0x840;
+inline constexpr AddressRange kLineMarks{(kLineFlags.begin - kLineMarksDistance) & -kPageSize,
+                                         (kLineFlags.end - kLineMarksDistance) & -kPageSize};
 inline constexpr AddressRange kShadow{(kGuestBegin - kShadowDistance) & -kPageSize,
                                       (kGuestMemory.end - kShadowDistance) & -kPageSize};
 inline constexpr AddressRange kHostMemory{0x0400'0000'0000, 0x0c00'0000'0000};

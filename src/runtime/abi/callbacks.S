@@ -74,7 +74,7 @@ internal heddle_access_callbacks
   for_each_further_word add_marks, \size, \width, \register
   mov %rdi, %r10
   shr $6, %r10
-  orb $HEDDLE_LINE_HAS_SHADOW_MARKS, (%r10)
+  movb $HEDDLE_LINE_HAS_SHADOW_MARKS, (%r10)
   .if \size > 1
     lea (\size-1)(%rdi), %r11
     shr $6, %r11
@@ -94,7 +94,7 @@ internal heddle_access_callbacks
   mov $(\mark << 8 | \size), %r11d
   jmp .Laccess_below_stack_pointer
 4:
-  orb $HEDDLE_LINE_HAS_SHADOW_MARKS, (%r11)
+  movb $HEDDLE_LINE_HAS_SHADOW_MARKS, (%r11)
   shr $6, %r10
   shr $6, %r11
   movzbl (%r10), %r10d

@@ -33,10 +33,10 @@
   vmovdqu %ymm0, %gs:(%\operand)
   mov %\operand, %r8
   shr $6, %r8
-  orb $HEDDLE_LINE_HAS_SHADOW_MARKS, (%r8)
+  movb $HEDDLE_LINE_HAS_SHADOW_MARKS, (%r8)
   lea (%\operand, %rcx), %r8
   shr $6, %r8
-  orb $HEDDLE_LINE_HAS_SHADOW_MARKS, (%r8)
+  movb $HEDDLE_LINE_HAS_SHADOW_MARKS, (%r8)
 .endm
 
 .section .rodata
@@ -72,6 +72,7 @@ internal heddle_inline_memcmp_begin
   vmovdqu 96(%r9), %ymm3
   mark_operand rdi
   mark_operand rsi
-  mov %r10, HEDDLE_ACCESS_BUDGET  // The last `or` has cleared the carry flag.
+  mov %r10, HEDDLE_ACCESS_BUDGET
+  clc
 1:
 internal heddle_inline_memcmp_end

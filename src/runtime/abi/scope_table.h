@@ -37,6 +37,14 @@ inline ScopeEntry& get_scope_entry(uint64_t frame_address, uint64_t variable_num
   return to_pointer<ScopeEntry>(table)[(frame_address / 4 - variable_number) % kScopeEntryCount];
 }
 
+// The compiler plugins add calls of these guest functions.
+extern "C" {
+[[gnu::visibility("default")]] void __heddle_begin_scope(uint64_t frame_address, uint32_t number);
+[[gnu::visibility("default")]] void __heddle_end_scope(uint64_t frame_address, uint32_t number,
+                                                       uint32_t entry_count, uint64_t address,
+                                                       uint32_t size);
+}
+
 // Helpers, which do not end the segment.
 #pragma GCC visibility push(hidden)
 extern "C" {

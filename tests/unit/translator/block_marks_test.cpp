@@ -18,7 +18,7 @@ constexpr uint64_t kSize = 1024;
 std::vector<uint8_t> take_marks() {
   std::vector<uint8_t> marks;
   for (uint64_t address = kBegin; address < kBegin + kSize; ++address) {
-    marks.push_back(get_marks(address) & ~kHasShadowMarks);
+    marks.push_back(get_marks(address));
   }
   for (const uint64_t page : {kPage, kPage + 1}) {
     marks.push_back(page_tracker->statuses[page].has_use_after_free ? 1 : 0);

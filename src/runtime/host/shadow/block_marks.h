@@ -38,15 +38,16 @@ struct BlockMarks {
     return false;
   }
   // The number of iterations depends only on the size, so the branch is predictable.
-  const auto for_each_flag = [&](auto visit) {
-    for (uint64_t address = begin; address < end; address += kLineSize)
-      visit(*get_line_flags(address));
-    visit(*get_line_flags(end - 1));
+  const auto for_each_line = [&](auto visit) {
+    for (uint64_t address = begin; address < end; address += kLineSize) visit(address);
+    visit(end - 1);
   };
-  uint8_t flags = 0;
-  for_each_flag([&](uint8_t flag) { flags |= flag; });
-  if ((flags & ~kHasShadowMarks) != 0) return false;
-  for_each_flag([](uint8_t& flag) { flag = kHasShadowMarks; });
+  uint8_t line_marks = 0;
+  if (has_line_marks(page)) {
+    for_each_line([&](uint64_t address) { line_marks |= *get_line_marks(address); });
+  }
+  if (line_marks != 0) return false;
+  for_each_line([](uint64_t address) { *get_line_flags(address) = kHasShadowMarks; });
   ++get_control_block().search_epoch;
 
   using Bytes [[gnu::vector_size(kBlockMarkAlignment)]] = uint8_t;

@@ -83,13 +83,13 @@ template <typename Bytes>
 // page. Returns whether any of its bytes had a checked access in the shadow before.
 [[gnu::always_inline]] inline bool mark_bytes(AddressRange range, uint8_t marks) {
   uint8_t* const last_flag = get_line_flags(range.end - 1);
-  *get_line_flags(range.begin) |= kHasShadowMarks;
-  *last_flag |= kHasShadowMarks;
+  *get_line_flags(range.begin) = kHasShadowMarks;
+  *last_flag = kHasShadowMarks;
   uint8_t* const shadow = get_shadow(range.begin);
   const uint64_t size = range.size();
   if (size > 32) {
     for (uint8_t* flag = get_line_flags(range.begin) + 1; flag < last_flag; ++flag) {
-      *flag |= kHasShadowMarks;
+      *flag = kHasShadowMarks;
     }
     return update_marks<Vector32>(shadow, size, marks);
   }

@@ -69,20 +69,34 @@ void AccessCollector::collect_marks(AddressRange own_stack) {
 
 void AccessCollector::take_page_marks(uint64_t page, PageMarks& marks) {
   const Line zero = Line::fill(0);
-  uint8_t* const flags = get_line_flags(page * kPageSize);
-  marks.flags = Line::load(flags);
-  marks.flagged_lines = get_marked_bytes<kHasShadowMarks>(marks.flags);
-  __m256i all_marks = marks.flags.low | marks.flags.high;
+  const uint64_t begin = page * kPageSize;
+  marks.flagged_lines = get_flagged_lines(page);
+  zero.store(get_line_flags(begin));
+  marks.line_marks = zero;
+  if (has_line_marks(page)) {
+    marks.line_marks = Line::load(get_line_marks(begin));
+    zero.store(get_line_marks(begin));
+  }
+  std::array<uint8_t, kLinesPerPage> line_marks;
+  marks.line_marks.store(line_marks.data());
+  __m256i all_marks = marks.line_marks.low | marks.line_marks.high;
   __m256i common_marks = ~zero.low;
   Line* next_line = marks.lines.data();
-  for_each_bit(marks.flagged_lines, [&](uint64_t line) {
-    const uint64_t address = page * kPageSize + line * kLineSize;
-    const Line line_marks = *next_line++ = load_marks(address);
-    all_marks |= line_marks.low | line_marks.high;
-    common_marks &= line_marks.low & line_marks.high;
-    zero.store(get_shadow(address));
-  });
-  zero.store(flags);
+  const auto take_lines = [&](auto load_line) {
+    for_each_bit(marks.flagged_lines, [&](uint64_t line) {
+      const uint64_t address = begin + line * kLineSize;
+      const Line bytes = *next_line++ = load_line(address, line);
+      all_marks |= bytes.low | bytes.high;
+      common_marks &= bytes.low & bytes.high;
+      zero.store(get_shadow(address));
+    });
+  };
+  if (has_line_marks(page)) {
+    take_lines(
+        [&](uint64_t address, uint64_t line) { return load_marks(address, line_marks[line]); });
+  } else {
+    take_lines([](uint64_t address, uint64_t /*line*/) { return Line::load(get_shadow(address)); });
+  }
   get_page_flag(page) = kUntouchedPage;
   marks.all_marks = unite_bytes(all_marks);
   marks.common_marks = ~unite_bytes(~common_marks);
@@ -93,7 +107,7 @@ bool AccessCollector::has_checked_freed_byte(const PageMarks& marks) {
   const auto select_bytes = [](const Line& line) {
     return get_marked_bytes<kFreed>(line) & MarkFilter{kCheckedAccess}.select_bytes(line);
   };
-  uint64_t bytes = select_bytes(marks.flags);
+  uint64_t bytes = select_bytes(marks.line_marks);
   for (const Line& line : std::span(marks.lines).first(std::popcount(marks.flagged_lines))) {
     bytes |= select_bytes(line);
   }
@@ -103,7 +117,7 @@ bool AccessCollector::has_checked_freed_byte(const PageMarks& marks) {
 [[gnu::always_inline]] inline ByteSet AccessCollector::store_bytes(const PageMarks& marks,
                                                                    MarkFilter filter) {
   if ((marks.all_marks & filter.marks) == 0) return {};
-  const uint64_t full_lines = filter.select_bytes(marks.flags) & ~marks.flagged_lines;
+  const uint64_t full_lines = filter.select_bytes(marks.line_marks) & ~marks.flagged_lines;
   if ((marks.common_marks & filter.marks) != 0 && (marks.all_marks & filter.excluded_marks) == 0) {
     return {full_lines | marks.flagged_lines};
   }

@@ -33,7 +33,7 @@ class AccessCollector {
  private:
   // The marks of one page.
   struct PageMarks {
-    Line flags;
+    Line line_marks;
     std::array<Line, kLinesPerPage> lines;  // Those of the flagged lines, lowest first.
     uint64_t flagged_lines;
     uint8_t all_marks;     // Of any byte.

@@ -3,8 +3,9 @@
 // turns them into sets and clears them. No clock is read per access: clocks change only between
 // segments.
 //
-// A long range leaves the shadow of its inner lines untouched, and adds its marks to their flag
-// bytes. These line marks apply to all bytes of the line, and precede any mark in its shadow.
+// A long range leaves the shadow of its inner lines untouched, and sets one byte of marks per
+// line instead. These line marks apply to all bytes of the line, and precede any mark in its
+// shadow.
 #pragma once
 
 #include <cstdint>
@@ -31,9 +32,9 @@ enum Mark : uint8_t {
   kOutsideStacks = 0x08,
 };
 
-// In a line's flag byte, whose other bits are its line marks.
+// The flag of a line is this or 0. It is apart from the line marks, so that setting it needs no
+// load.
 inline constexpr uint8_t kHasShadowMarks = HEDDLE_LINE_HAS_SHADOW_MARKS;
-static_assert(kHasShadowMarks == kNeedsNoReport, "no range has that mark");
 
 struct ContentHash;
 struct PageContent;
@@ -48,6 +49,7 @@ struct PageTracker {
     uint32_t list_number;         // 0, or 1 + the page's index in `touched_pages`.
     bool has_use_after_free;      // Of a returned frame, or of a block that is allocated again.
     bool is_watched;              // Accesses go to the RaceReporter as well.
+    bool has_line_marks;          // May be true needlessly.
     uint8_t previous_line_count;  // Of the lines with shadow marks in its previous segment.
   };
 
@@ -68,11 +70,15 @@ enum PageFlag : uint8_t { kUntouchedPage, kReadablePage, kWritablePage };
 
 inline uint8_t& get_page_flag(uint64_t page) { return *to_pointer(page); }
 inline uint8_t* get_line_flags(uint64_t address) { return to_pointer(address / kLineSize); }
+inline uint8_t* get_line_marks(uint64_t address) {
+  return get_line_flags(address) - kLineMarksDistance;
+}
 inline uint8_t* get_shadow(uint64_t address) { return to_pointer(address - kShadowDistance); }
+inline bool has_line_marks(uint64_t page) { return page_tracker->statuses[page].has_line_marks; }
 // For the marks other than kInput.
 inline uint8_t get_marks(uint64_t address) {
-  const uint8_t flag = *get_line_flags(address);
-  return (flag & kHasShadowMarks) != 0 ? flag | *get_shadow(address) : flag;
+  return (has_line_marks(address / kPageSize) ? *get_line_marks(address) : 0) |
+         (*get_line_flags(address) != 0 ? *get_shadow(address) : 0);
 }
 
 // Lists `page` for marks without kTouched, and leaves its bytes and its flag as they are.

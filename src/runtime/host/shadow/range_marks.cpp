@@ -10,15 +10,16 @@ namespace {
 
 // `lines` must have no marks in the shadow.
 void add_line_marks(uint64_t page, uint64_t lines, uint8_t marks) {
-  uint8_t* const flags = get_line_flags(page * kPageSize);
-  const Line old_flags = Line::load(flags);
-  if (((get_marked_bytes<kCheckedRead>(old_flags) | get_marked_bytes<kCheckedWrite>(old_flags)) &
+  page_tracker->statuses[page].has_line_marks = true;
+  uint8_t* const line_marks = get_line_marks(page * kPageSize);
+  const Line old_marks = Line::load(line_marks);
+  if (((get_marked_bytes<kCheckedRead>(old_marks) | get_marked_bytes<kCheckedWrite>(old_marks)) &
        lines) != 0) {
     note_replaced_access(page, marks);
   }
   const MarkUpdate<Vector32> update(get_added_marks(marks));
-  old_flags.blend({update.apply_to(old_flags.low), update.apply_to(old_flags.high)}, lines)
-      .store(flags);
+  old_marks.blend({update.apply_to(old_marks.low), update.apply_to(old_marks.high)}, lines)
+      .store(line_marks);
 }
 
 // `range` is a part of one touched page, of at least kMinLongRangeSize bytes.
@@ -41,7 +42,9 @@ void mark_long_range(AddressRange range, uint8_t marks) {
 }  // namespace
 
 void erase_written_marks(AddressRange range) {
-  expand_line_marks(range);
+  for (uint64_t begin = range.begin; begin < range.end; begin = align_up(begin + 1, kPageSize)) {
+    expand_line_marks({begin, std::min(range.end, align_up(begin + 1, kPageSize))});
+  }
   for (uint8_t& marks : std::span(get_shadow(range.begin), range.size())) marks &= ~kWritten;
 }
 

@@ -1,6 +1,8 @@
 // Marks for accesses of any size.
 #pragma once
 
+#include <utility>
+
 #include "runtime/host/shadow/byte_marks.h"
 #include "runtime/host/support/line.h"
 
@@ -16,9 +18,8 @@ inline uint64_t get_flagged_lines(uint64_t page) {
   return get_marked_bytes<kHasShadowMarks>(Line::load(get_line_flags(page * kPageSize)));
 }
 
-// Returns all marks of the line at `address`, of which the line marks came first.
-inline Line load_marks(uint64_t address) {
-  const uint8_t line_marks = *get_line_flags(address) & ~kHasShadowMarks;
+// Returns all marks of the line at `address`, whose `line_marks` came first.
+inline Line load_marks(uint64_t address, uint8_t line_marks) {
   const __m256i added = Line::fill(line_marks).low;
   const __m256i hidden = (added << 1) & Line::fill(kInput).low;
   const Line stored = Line::load(get_shadow(address));
@@ -56,12 +57,13 @@ inline bool touch_page(uint64_t page, uint8_t marks) {
   return get_page_flag(page) == kUntouchedPage;
 }
 
-// Moves the line marks of `range` to the shadow, where they can be removed from single bytes.
+// Moves the line marks of `range`, a part of one page, to the shadow, where they can be removed
+// from single bytes.
 [[gnu::always_inline]] inline void expand_line_marks(AddressRange range) {
+  if (!has_line_marks(range.begin / kPageSize)) return;
   for (uint64_t address = range.begin & -kLineSize; address < range.end; address += kLineSize) {
-    if ((*get_line_flags(address) & ~kHasShadowMarks) == 0) [[likely]]
-      continue;
-    load_marks(address).store(get_shadow(address));
+    if (*get_line_marks(address) == 0) continue;
+    load_marks(address, std::exchange(*get_line_marks(address), 0)).store(get_shadow(address));
     *get_line_flags(address) = kHasShadowMarks;
   }
 }

@@ -82,8 +82,9 @@ void StridedMarker::prepare_pages(uint32_t index, AddressRange range) {
     if (!loop_->has_other_writes || (pointer.marks & kInput) == 0) continue;
     TouchedBytes& touched = touched_bytes_.emplace_back(TouchedBytes{page, {}});
     for_each_bit(get_flagged_lines(page), [&](uint64_t line) {
+      const uint64_t address = page * kPageSize + line * kLineSize;
       touched.masks[line] =
-          get_marked_bytes<kTouched>(load_marks(page * kPageSize + line * kLineSize));
+          get_marked_bytes<kTouched>(load_marks(address, *get_line_marks(address)));
     });
   }
 }

@@ -54,8 +54,9 @@ void map_address_space() {
   map_region({HEDDLE_CONTROL_BLOCK, kTranslatorData.end});
   map_region(kCodeCache, PROT_READ | PROT_WRITE | PROT_EXEC);
   const AddressRange huge_heaps = kHugePageHeaps.get_range();
-  for (AddressRange range : {kPageFlags, kLineFlags, kHostMemory, kShadow, kHeaps.get_range(),
-                             kLibcHeaps.get_range(), kAnonymousMappings.get_range(), huge_heaps}) {
+  for (AddressRange range :
+       {kPageFlags, kLineMarks, kLineFlags, kHostMemory, kShadow, kHeaps.get_range(),
+        kLibcHeaps.get_range(), kAnonymousMappings.get_range(), huge_heaps}) {
     map_region(range);
   }
   map_region(kThreadAreas.get_range(), PROT_NONE);

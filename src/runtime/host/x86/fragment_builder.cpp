@@ -1,8 +1,11 @@
 #include "runtime/host/x86/fragment_builder.h"
 
+#include <cstring>
 #include <map>
 #include <queue>
+#include <set>
 
+#include "runtime/abi/scope_table.h"
 #include "runtime/host/x86/if_conversion.h"
 
 namespace heddle::runtime {
@@ -13,6 +16,16 @@ constexpr size_t kMaxFragmentLength = 500;
 constexpr size_t kMaxInlineDepth = 6;
 // A colder block is left out, so the first fragment of nested loops has only the inner one.
 constexpr uint64_t kMinExecutionCount = kHotExecutionCount / 3;
+
+// These functions of the runtime write to no stack outside their own frames.
+bool keeps_return_address(uint64_t function) {
+  return std::ranges::count(
+             std::array{to_address(std::memcmp), to_address(heddle_check_read),
+                        to_address(heddle_check_write), to_address(heddle_mark_reused_block),
+                        to_address(heddle_mark_freed_block), to_address(heddle_pop_temporary_block),
+                        to_address(__heddle_begin_scope), to_address(__heddle_end_scope)},
+             function) != 0;
+}
 
 class FragmentBuilder {
  public:
@@ -127,6 +140,7 @@ class FragmentBuilder {
         if (!edge.target.return_addresses.empty()) add_inlined_return(last, edge);
         return;
       case Flow::kCall:
+        if (keeps_return_address(last.target)) unguarded_returns_.insert(last.next);
         edge.target.return_addresses.push_back(last.next);
         edge.target.address = last.target;
         return add_edge(edge);
@@ -159,6 +173,10 @@ class FragmentBuilder {
     Instruction pop = original;
     pop.flow = Flow::kInlinedReturn;
     pop.operand_count = 0;
+    if (unguarded_returns_.contains(edge.target.address)) {
+      fragment_.blocks[edge.source].operations.back().instruction = pop;
+      return add_edge(edge);
+    }
     const uint64_t count = fragment_.blocks[edge.source].execution_count;
     const BlockIndex match = fragment_.add_block({.operations = {{pop}}, .execution_count = count});
     const BlockIndex mismatch = add_exit(original);
@@ -179,6 +197,7 @@ class FragmentBuilder {
   const size_t max_length_;
   Fragment fragment_;
   std::map<Position, BlockIndex> indexes_;
+  std::set<uint64_t> unguarded_returns_;  // Return addresses.
   std::priority_queue<Edge> pending_edges_;
   size_t length_ = 0;
 };

@@ -111,6 +111,9 @@ class HelperEmitter {
     main_.emit_shift_right(kRcx, 6);
     main_.emit_operation(kCompare, Memory{kRcx}, kHasShadowMarks, 1);
     main_.emit_branch(kNotZero, fallback_);
+    main_.emit_add(kRcx, cache_.add_constant(-kLineMarksDistance));
+    main_.emit_operation(kCompare, Memory{kRcx}, 0, 1);
+    main_.emit_branch(kNotZero, fallback_);
   }
 
   // Returns the word that has `marks` in its first rsi bytes.

@@ -4,7 +4,7 @@
 #include <bit>
 
 #include "runtime/host/machine/native/shadow_faults.h"
-#include "runtime/host/shadow/marks.h"
+#include "runtime/host/shadow/byte_marks.h"
 #include "runtime/host/support/line.h"
 
 namespace heddle::runtime {
@@ -47,8 +47,9 @@ class GroupEmitter {
     if (group_.always_checks_frames) emit_combined_frame_check();
     if (!words_.empty()) {
       const uint64_t test_begin = main_.get_address();
-      emit_tests();
+      emit_tests(main_, words_, side_.get_address());
       add_shadow_test({test_begin, main_.get_address()}, main_.get_address());
+      if (group_.always_checks_frames && &main_ == &cache_.optimized.main) emit_repeated_updates();
       emit_updates();
       side_.emit_jump(main_.get_address());
     }
@@ -146,22 +147,41 @@ class GroupEmitter {
     Assembler::patch_jump(other_stack, cold.get_address());
   }
 
-  // The words with the same size and marks share one branch.
-  void emit_tests() {
+  // Jumps to `target` unless `words` have their marks. Returns the ends of those jumps. The words
+  // with the same size and marks share one.
+  std::vector<uint64_t> emit_tests(Assembler& assembler, std::vector<MarkedAccess> words,
+                                   uint64_t target) {
     const auto get_pattern = [](const MarkedAccess& word) {
       return repeat_marks(word.marks & ~kInput, word.size);
     };
-    std::vector<MarkedAccess> words = words_;
     std::ranges::stable_sort(words, {}, get_pattern);
+    std::vector<uint64_t> jumps;
     for (auto word = words.begin(); word != words.end();) {
       const uint64_t pattern = get_pattern(*word);
-      main_.emit_load(temporary_, get_shadow_operand(*word), word->size);
+      assembler.emit_load(temporary_, get_shadow_operand(*word), word->size);
       while (++word != words.end() && get_pattern(*word) == pattern) {
-        main_.emit_and(temporary_, get_shadow_operand(*word), word->size);
+        assembler.emit_and(temporary_, get_shadow_operand(*word), word->size);
       }
-      main_.emit_and_not(temporary_, cache_.add_constant(pattern));
-      main_.emit_branch(kNotZero, side_.get_address());
+      assembler.emit_and_not(temporary_, cache_.add_constant(pattern));
+      jumps.push_back(assembler.emit_branch(kNotZero, target));
     }
+    return jumps;
+  }
+
+  // The end of a scope removes only checked marks. So a variable in a loop has the others, and with
+  // them its flags.
+  void emit_repeated_updates() {
+    std::vector<MarkedAccess> words = words_;
+    for (MarkedAccess& word : words) word.marks = (word.marks & kWritten) | kTouched;
+    const std::vector<uint64_t> jumps = emit_tests(side_, words, 0);
+    for (const MarkedAccess& word : words_) {
+      if ((word.marks & kCheckedAccess) == 0) continue;
+      side_.emit_load(temporary_,
+                      cache_.add_constant(repeat_marks(word.marks & kCheckedAccess, word.size)));
+      side_.emit_or(get_shadow_operand(word), temporary_, word.size);
+    }
+    side_.emit_jump(main_.get_address());
+    for (const uint64_t jump : jumps) Assembler::patch_jump(jump, side_.get_address());
   }
 
   void emit_word_updates(Assembler& assembler, uint8_t omitted_marks) const {
@@ -236,7 +256,7 @@ class GroupEmitter {
   void emit_byte_flags(int32_t offset, bool is_write) {
     side_.emit_load_address(temporary_, get_address(offset));
     side_.emit_shift_right(temporary_, 6);
-    side_.emit_operation(kOr, Memory{temporary_}, kHasShadowMarks, 1);
+    side_.emit_store_immediate({temporary_}, kHasShadowMarks, 1);
     side_.emit_shift_right(temporary_, 6);
     side_.emit_operation(kCompare, Memory{temporary_}, is_write ? kWritablePage : kReadablePage, 1);
 
