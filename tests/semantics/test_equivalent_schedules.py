@@ -99,7 +99,8 @@ def test_tapes_change_no_record_of_delayed_observations(client, tmp_path, job_me
 
 @pytest.mark.usefixtures("job_memory_mib", "unconditional_memoization")
 @pytest.mark.parametrize(
-    "check", ["structures", "heap", "x87_stack", "x87_flags", *FALLBACK_CAUSES_BY_OUTCOME]
+    "check",
+    ["structures", "heap", "allocations", "x87_stack", "x87_flags", *FALLBACK_CAUSES_BY_OUTCOME],
 )
 def test_division_changes_no_record(client, tmp_path, check):
     command = [compile_program("fixtures/divided_segment.c"), check]

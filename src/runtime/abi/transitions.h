@@ -41,6 +41,7 @@ constexpr AddressRange get_stack_range(ThreadId thread, const Context& context) 
 // See host/machine/native/segment_parts.h.
 struct SegmentPartState {
   int64_t deferred_budget;  // The accesses that are allowed beyond ControlBlock::access_budget.
+  int64_t initial_budget;
   int64_t budget_at_allocator_call;
   uint64_t register_area;       // Where heddle_end_part saves the registers.
   int64_t stored_search_count;  // Negative once it has extended the part.

@@ -11,7 +11,7 @@ set(host_sources
 list(TRANSFORM host_sources PREPEND ${PROJECT_SOURCE_DIR}/src/runtime/host/)
 heddle_add_unit_test(memoization SOURCES ${host_sources}
   access_union_test.cpp block_heap_test.cpp conflict_finder_test.cpp prediction_policy_test.cpp
-  race_filter_test.cpp
+  division_policy_test.cpp race_filter_test.cpp
   run_ahead_test.cpp runtime_environment.cpp shared_store_test.cpp undo_log_test.cpp
   tape_test.cpp versioned_memory_test.cpp
   LIBRARIES heddle_schedule)

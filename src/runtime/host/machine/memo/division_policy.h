@@ -1,7 +1,8 @@
-// Decides from measured costs which segments to divide into parts. Parts save work if they repeat
-// while the whole segment does not, but each part costs a recording and, later, a hit.
+// Decides which segments to divide into parts. The parts that are hits save work in a segment that
+// would miss as a whole. But each part prepares and records its pages again, and needs a lookup.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 namespace heddle::runtime {
@@ -9,48 +10,58 @@ namespace heddle::runtime {
 // For the segments that start at one position in one thread's code.
 class DivisionPolicy {
  public:
+  // The totals of a divisible segment. Ticks are those of the time stamp counter.
+  struct Segment {
+    uint64_t part_count;
+    uint64_t access_count;
+    uint64_t missed_access_count;
+    uint64_t miss_tick_count;
+  };
+
   bool divides_segments() const { return is_dividing_; }
 
-  // A divisible segment with `access_count` accesses has spent `miss_tick_count` on misses, in the
-  // process's schedule number `schedule_count`.
-  void note_miss(uint64_t access_count, uint64_t miss_tick_count, uint64_t schedule_count) {
-    access_count_ += access_count;
-    tick_count_ += miss_tick_count;
-    if (++miss_count_ < (is_dividing_ ? kDividedMissCount : whole_miss_count_)) return;
-    const double ticks_per_access =
-        static_cast<double>(tick_count_) / static_cast<double>(access_count_);
-    const bool is_frequent =
-        miss_count_ * kMaxSchedulesPerMiss > schedule_count - first_schedule_count_;
-    if (!is_dividing_) {
-      whole_ticks_per_access_ = ticks_per_access;
-      is_dividing_ = is_frequent;
-    } else if (is_frequent && ticks_per_access < kMaxCostRatio * whole_ticks_per_access_) {
-      whole_miss_count_ = kMinWholeMissCount;
-    } else {
-      is_dividing_ = false;
-      whole_miss_count_ *= kBackoffFactor;
-    }
-    miss_count_ = access_count_ = tick_count_ = 0;
-    first_schedule_count_ = schedule_count;
+  void note_segment(const Segment& segment) {
+    if (is_dividing_) return note_divided_segment(segment);
+    if (segment.missed_access_count == 0) return;
+    whole_access_count_ += std::max(segment.missed_access_count, kMinMissAccessCount);
+    if (whole_access_count_ < trial_access_count_) return;
+    is_dividing_ = true;
+    credit_ = trial_credit_ = kTrialMissCount * static_cast<double>(segment.miss_tick_count);
   }
 
  private:
-  // The lengths of the periods over which each mode is measured.
-  static constexpr uint64_t kMinWholeMissCount = 16;
-  static constexpr uint64_t kDividedMissCount = 64;
-  static constexpr uint64_t kBackoffFactor = 8;
+  // A missed part takes this much longer per access than a whole segment.
+  static constexpr double kPartCostRatio = 1.7;
+  static constexpr double kTicksPerHit = 10'000;
+  // A trial may lose the time of this many whole misses.
+  static constexpr double kTrialMissCount = 3;
+  static constexpr double kMaxCreditRatio = 16;
+  static constexpr uint64_t kMinMissAccessCount = 1 << 19;  // What a shorter miss counts as.
+  static constexpr uint64_t kBackoffFactor = 12;
 
-  static constexpr uint64_t kMaxSchedulesPerMiss = 100;
-  static constexpr double kMaxCostRatio = 0.9;
+  void note_divided_segment(const Segment& segment) {
+    credit_ -= kTicksPerHit * static_cast<double>(segment.part_count - 1);
+    if (segment.part_count > 1 && segment.missed_access_count != 0) {
+      const auto tick_count = static_cast<double>(segment.miss_tick_count);
+      const double missed_share = static_cast<double>(segment.missed_access_count) /
+                                  static_cast<double>(segment.access_count);
+      const double whole_tick_count = tick_count / missed_share / kPartCostRatio;
+      credit_ = std::min(credit_ + whole_tick_count - tick_count, kMaxCreditRatio * trial_credit_);
+    }
+    if (credit_ >= 0) return;
+    is_dividing_ = false;
+    whole_access_count_ = 0;
+    trial_access_count_ = kBackoffFactor * std::max(trial_access_count_, 4 * segment.access_count);
+  }
 
   bool is_dividing_ = false;
-  uint64_t whole_miss_count_ = kMinWholeMissCount;
-  double whole_ticks_per_access_ = 0;
-  // Of the current period.
-  uint64_t first_schedule_count_ = 0;
-  uint64_t miss_count_ = 0;
-  uint64_t access_count_ = 0;
-  uint64_t tick_count_ = 0;
+  // The next trial starts when the whole misses have this many accesses. So the longest segments,
+  // such as final checks, get theirs first.
+  uint64_t trial_access_count_ = 16 * kMinMissAccessCount;
+  uint64_t whole_access_count_ = 0;
+  // The ticks that division may still lose, and their number at the start of the trial.
+  double credit_ = 0;
+  double trial_credit_ = 0;
 };
 
 }  // namespace heddle::runtime

@@ -70,7 +70,11 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
   const bool is_later_part = context.rip == to_address(heddle_begin_part);
   if (!is_later_part) {
     segment_ = {&sites_[combine_hashes(context.rip, context.rsp) % sites_.size()],
-                get_miss_tick_count(), 0, std::exchange(exempt_pages_, {})};
+                get_miss_tick_count(),
+                counters_[kMissAccessCount],
+                0,
+                0,
+                std::exchange(exempt_pages_, {})};
   }
   SegmentKey key{reply, context, thread};
   translator_.get_dead_register_filter().clear_dead_registers(key.context);
@@ -87,9 +91,12 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
     return request_replay("a hang in a divided segment", context);
   }
   counters_[kPartCount] += is_later_part ? 1 : 0;
-  const uint64_t tick_count = get_miss_tick_count() - segment_.initial_miss_tick_count;
-  if (service != Service::kEndPart && tick_count != 0) {
-    segment_.site->division.note_miss(segment_.access_count, tick_count, counters_[kScheduleCount]);
+  ++segment_.part_count;
+  if (service != Service::kEndPart) {
+    segment_.site->division.note_segment(
+        {segment_.part_count, segment_.access_count,
+         counters_[kMissAccessCount] - segment_.initial_miss_access_count,
+         get_miss_tick_count() - segment_.initial_miss_tick_count});
   }
   return result;
 }

@@ -114,7 +114,9 @@ class MemoizingMachine final : public Machine {
   struct CurrentSegment {
     Site* site;
     uint64_t initial_miss_tick_count;
-    uint64_t access_count;   // Of its parts so far.
+    uint64_t initial_miss_access_count;
+    uint64_t part_count;     // So far.
+    uint64_t access_count;   // Of those parts.
     PageRange exempt_pages;  // It ignores their protection.
   };
 

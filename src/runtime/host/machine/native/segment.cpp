@@ -55,7 +55,8 @@ void prepare_control_block(ThreadId thread, const Context& context, Word reply) 
   block.helper_context.inherited_area = context.inherited_area;
   block.access_budget = get_access_limit();
   const bool is_later_part = context.rip == to_address(heddle_begin_part);
-  block.parts = {.budget_at_allocator_call = block.access_budget,
+  block.parts = {.initial_budget = block.access_budget,
+                 .budget_at_allocator_call = block.access_budget,
                  .register_area = get_scope_table(thread).begin - kRegisterAreaSize,
                  .is_divisible = is_later_part,
                  .continues_computation = is_later_part && reply >= kContinuedComputationFlag};

@@ -1,7 +1,7 @@
 // The memoizing machine may divide a long segment into parts, and then reuses the parts whose
 // inputs it knows. A segment becomes divisible after kDivisibleAccessCount accesses without a call
-// of the allocator. Whatever a segment's result would lose by a division, it loses from that point
-// on in every executor, so the division changes no record.
+// of the allocator, or after kPartAccessCount in all. Whatever a segment's result would lose by a
+// division, it loses from that point on in every executor, so the division changes no record.
 #pragma once
 
 #include "runtime/abi/transitions.h"
@@ -35,7 +35,9 @@ inline bool has_run_long_without_allocator() {
 }
 
 inline bool is_segment_divisible() {
-  return get_control_block().parts.is_divisible || has_run_long_without_allocator();
+  const SegmentPartState& parts = get_control_block().parts;
+  return parts.is_divisible || has_run_long_without_allocator() ||
+         parts.initial_budget - get_total_access_budget() >= kPartAccessCount;
 }
 
 // Call at the end of a part's budget. Returns whether the part gets another one.
