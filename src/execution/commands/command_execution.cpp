@@ -34,7 +34,9 @@ CommandLaunch parse_start_message(std::string_view message) {
   const auto environment = texts.begin() + 1 + launch.start.argument_count;
   launch.path = texts.front();
   launch.arguments.assign(texts.begin() + 1, environment);
-  launch.environment.assign(environment, texts.end());
+  // That variable names the program's child executables.
+  std::remove_copy_if(environment, texts.end(), std::back_inserter(launch.environment),
+                      [](const std::string& entry) { return entry.starts_with("LD_PRELOAD="); });
   return launch;
 }
 

@@ -40,6 +40,15 @@ PathTarget classify_path(const Manifest& manifest, const std::string& path, bool
   if (is_executed && std::ranges::count(commands.declared_names, name) != 0) {
     return {PathTarget::Kind::kCommand, name};
   }
+  const bool is_shipped = std::ranges::count(commands.executables, name, &ProgramFile::name) != 0;
+  const bool has_runtime = name == manifest.executable.name || path == "/proc/self/exe" ||
+                           std::ranges::count(manifest.child_executable_names, name) != 0;
+  const auto refuse_runtime = [&] {
+    throw CommandRefusal{fmt::format(
+        "the executable {}, which has the Heddle runtime (start it with exec or posix_spawn)",
+        name)};
+  };
+  if (is_executed && has_runtime && !is_shipped) refuse_runtime();
   if (!path.starts_with('/') ||
       std::ranges::count(manifest.input_files, path, &ProgramFile::name) != 0) {
     return {};
@@ -50,9 +59,8 @@ PathTarget classify_path(const Manifest& manifest, const std::string& path, bool
       has_any_prefix(path, kModelPrefixes)) {
     return {};
   }
-  if (std::ranges::count(commands.executables, name, &ProgramFile::name) != 0) {
-    return {PathTarget::Kind::kCommand, name};
-  }
+  if (is_shipped) return {PathTarget::Kind::kCommand, name};
+  if (has_runtime) refuse_runtime();
   if (commands.undeclared_names.find("/" + name + "/") != std::string::npos) {
     throw CommandRefusal{fmt::format("the undeclared command {} (name it in `commands`)", name)};
   }

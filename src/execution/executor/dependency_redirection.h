@@ -10,4 +10,9 @@ namespace heddle {
 void redirect_dependencies(std::string& bytes, const std::string& file_name,
                            std::string loader_path = "");
 
+// These two make the changes of runtime_api/child_executables.h, and throw as above. The first is
+// for the main executable too.
+void close_thread_local_gaps(std::string& bytes, const std::string& file_name, bool is_child);
+void convert_child_executable(std::string& bytes, const std::string& file_name);
+
 }  // namespace heddle

@@ -54,7 +54,8 @@ ImageCache::Entry ImageCache::find_image(const Program& program) {
   const Manifest& manifest = program.manifest;
   const Manifest code{.executable = manifest.executable,
                       .libraries = manifest.libraries,
-                      .commands = {manifest.commands.executables, manifest.commands.libraries}};
+                      .commands = {manifest.commands.executables, manifest.commands.libraries},
+                      .child_executable_names = manifest.child_executable_names};
   ProgramImage image(manifest, get_directory(program, code, create_code_directory, generation),
                      get_directory(program, {.input_files = manifest.input_files},
                                    create_input_directory, generation));

@@ -59,6 +59,12 @@ std::unique_ptr<ImageDirectory> create_code_directory(const Program& program,
   const auto install_redirected_binary = [&](const ProgramFile& file, const std::string& name) {
     std::string bytes = read_verified_file(program, file);
     redirect_dependencies(bytes, file.name, fmt::format("{}{}", kImagePath, kLoaderName));
+    const std::vector<std::string>& child_names = program.manifest.child_executable_names;
+    const bool is_child = std::ranges::count(child_names, file.name) != 0;
+    if (is_child) convert_child_executable(bytes, file.name);
+    if (is_child || (!child_names.empty() && &file == &program.manifest.executable)) {
+      close_thread_local_gaps(bytes, file.name, is_child);
+    }
     write_file_atomically(directory / name, bytes, kExecutableMode);
     code->file_verifier.add_file(directory / name, bytes);
   };

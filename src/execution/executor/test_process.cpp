@@ -144,6 +144,9 @@ SandboxOptions TestProcess::make_sandbox_options() const {
   variables["GLIBC_TUNABLES"] = kGlibcTunables;
   variables["LD_BIND_NOW"] = "1";
   variables["LD_LIBRARY_PATH"] = fmt::format("{}lib", kImagePath);
+  for (const std::string& name : manifest.child_executable_names) {
+    variables["LD_PRELOAD"] += fmt::format("{}lib/{}:", kImagePath, name);
+  }
   for (const auto& [name, value] : variables) {
     options.environment.push_back(fmt::format("{}={}", name, value));
   }

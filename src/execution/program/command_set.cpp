@@ -58,22 +58,20 @@ bool is_script(const std::filesystem::path& path) {
   return std::ifstream(path).read(signature.data(), 2) && signature == "#!";
 }
 
+[[noreturn]] void reject_command(const std::string& name, std::string_view cause) {
+  throw Error(ErrorCode::kInvalidInput,
+              fmt::format("the command {} of `commands` {}", quote_text(name), cause));
+}
+
 class CommandCollector {
  public:
   CommandCollector(const ProgramSource& source, const FileAdder& add_file)
       : source_(source), add_file_(add_file) {}
 
-  CommandSet collect_commands() {
-    const std::vector<std::string> directories = list_command_directories();
-    for (const std::string& text : source_.commands) {
-      const std::filesystem::path path = text.find('/') == std::string::npos
-                                             ? find_command(text, directories)
-                                             : source_.base_directory / text;
-      if (!std::filesystem::is_regular_file(path)) {
-        reject_command(text, "was not found; install it, or correct its name or path");
-      }
+  CommandSet collect_commands(const std::vector<std::filesystem::path>& declared_paths) {
+    for (const std::filesystem::path& path : declared_paths) {
       if (!add_command(path)) {
-        reject_command(text, "is linked statically; name a dynamically linked build of it");
+        reject_command(path, "is linked statically; name a dynamically linked build of it");
       }
       if (std::ranges::count(commands_.declared_names, path.filename().string()) == 0) {
         commands_.declared_names.push_back(path.filename());
@@ -84,16 +82,11 @@ class CommandCollector {
       if (!path.empty() && find_file(commands_.executables, name) == nullptr) add_command(path);
     }
     std::ranges::sort(commands_.executables, {}, &ProgramFile::name);
-    add_undeclared_names(directories);
+    add_undeclared_names(list_command_directories());
     return std::move(commands_);
   }
 
  private:
-  [[noreturn]] static void reject_command(const std::string& name, std::string_view cause) {
-    throw Error(ErrorCode::kInvalidInput,
-                fmt::format("the command {} of `commands` {}", quote_text(name), cause));
-  }
-
   static const ProgramFile* find_file(const std::vector<ProgramFile>& files,
                                       std::string_view name) {
     const auto file = std::ranges::find(files, name, &ProgramFile::name);
@@ -152,8 +145,31 @@ class CommandCollector {
 
 }  // namespace
 
-CommandSet collect_commands(const ProgramSource& source, const FileAdder& add_file) {
-  return CommandCollector(source, add_file).collect_commands();
+std::vector<std::filesystem::path> find_declared_commands(const ProgramSource& source) {
+  std::vector<std::filesystem::path> paths;
+  for (const std::string& text : source.commands) {
+    paths.push_back(text.find('/') == std::string::npos
+                        ? find_command(text, list_command_directories())
+                        : source.base_directory / text);
+    if (!std::filesystem::is_regular_file(paths.back())) {
+      reject_command(text, "was not found; install it, or correct its name or path");
+    }
+  }
+  return paths;
+}
+
+bool links_runtime(const std::filesystem::path& path) {
+  if (is_script(path)) return false;
+  const ElfFile file(path);
+  return std::ranges::any_of(file.list_dynamic_entries(), [](const DynamicEntry& entry) {
+    return entry.needed_name.ends_with(kRuntimeLibraryName);
+  });
+}
+
+CommandSet collect_commands(const ProgramSource& source,
+                            const std::vector<std::filesystem::path>& declared_paths,
+                            const FileAdder& add_file) {
+  return CommandCollector(source, add_file).collect_commands(declared_paths);
 }
 
 }  // namespace heddle

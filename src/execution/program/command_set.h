@@ -11,8 +11,16 @@ namespace heddle {
 using FileAdder =
     std::function<ProgramFile(const std::string& name, const std::filesystem::path& path)>;
 
-// Returns the default commands that this machine has, and ProgramSource::commands. Throws
-// kInvalidInput if one of the latter is missing or cannot run.
-CommandSet collect_commands(const ProgramSource& source, const FileAdder& add_file);
+// Returns the paths of ProgramSource::commands. Throws kInvalidInput if one is missing.
+std::vector<std::filesystem::path> find_declared_commands(const ProgramSource& source);
+
+// Whether `path` is an ELF file that itself links the Heddle runtime.
+bool links_runtime(const std::filesystem::path& path);
+
+// Returns the default commands that this machine has, and `declared_paths`. Throws kInvalidInput if
+// one of the latter cannot run.
+CommandSet collect_commands(const ProgramSource& source,
+                            const std::vector<std::filesystem::path>& declared_paths,
+                            const FileAdder& add_file);
 
 }  // namespace heddle

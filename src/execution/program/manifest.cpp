@@ -118,6 +118,7 @@ std::string encode_manifest(const Manifest& manifest) {
   for (const auto& file : commands.libraries) encode_file(file, *message.add_command_libraries());
   for (const auto& name : commands.declared_names) message.add_declared_commands(name);
   message.set_undeclared_commands(commands.undeclared_names);
+  for (const auto& name : manifest.child_executable_names) message.add_child_executables(name);
 
   // The binding stops compiling when ScheduleSettings gains a field that the identity would omit.
   const auto& [max_step_accesses, max_stall_ms, max_steps, step_cpu_limit_ms, memory_limit_mib,
@@ -202,6 +203,8 @@ Manifest decode_manifest(std::string_view bytes) {
   commands.declared_names.assign(message.declared_commands().begin(),
                                  message.declared_commands().end());
   commands.undeclared_names = message.undeclared_commands();
+  manifest.child_executable_names.assign(message.child_executables().begin(),
+                                         message.child_executables().end());
   manifest.settings = {
       .max_step_accesses = message.max_step_accesses(),
       .max_stall_ms = message.max_stall_ms(),

@@ -78,6 +78,8 @@ struct Manifest {
   std::vector<std::string> recovery_arguments;
   std::vector<runtime_api::CodeRanges> fault_free_code;  // What the fault: rules match.
   CommandSet commands;
+  // The members of `libraries` that are executables; see runtime_api/child_executables.h.
+  std::vector<std::string> child_executable_names;
 
   bool operator==(const Manifest&) const = default;
 };

@@ -67,7 +67,8 @@ class ProgramLoader {
       wrapper_search_path_ = std::move(wrapped->search_path);
     }
     const ElfFile executable(path);
-    const std::vector<SharedLibrary> libraries = resolve_libraries(executable, path);
+    const std::vector<SharedLibrary> libraries =
+        resolve_libraries(executable, path, get_command_name());
     const auto runtime_entry =
         std::ranges::find(libraries, kRuntimeLibraryName, &SharedLibrary::name);
     if (runtime_entry == libraries.end()) {
@@ -77,15 +78,7 @@ class ProgramLoader {
 
     manifest.executable = add_file(path.filename(), path);
     binaries_.push_back({manifest.executable.name, ElfFile(path)});
-    for (const SharedLibrary& library : libraries) {
-      if (library.name.starts_with("libtsan.")) {
-        reject_program("{} links {}; remove -fsanitize=thread from its link options",
-                       get_command_name(), library.name);
-      }
-      manifest.libraries.push_back(add_file(library.name, library.path));
-      if (is_system_library(library.name)) continue;
-      binaries_.push_back({library.name, ElfFile(library.path)});
-    }
+    for (const SharedLibrary& library : libraries) add_library(library);
     add_input_files();
     add_commands();
     if (std::ranges::none_of(binaries_, has_instrumentation, &NamedBinary::file)) {
@@ -115,18 +108,16 @@ class ProgramLoader {
 
   // Returns no libraries unless `executable` itself links the runtime. As an indirect dependency
   // the runtime would follow libc in the search order, and would interpose nothing.
-  std::vector<SharedLibrary> resolve_libraries(const ElfFile& executable, const fs::path& path) {
-    const auto names_runtime = [](const DynamicEntry& entry) {
-      return entry.needed_name.ends_with(kRuntimeLibraryName);
-    };
-    if (std::ranges::none_of(executable.list_dynamic_entries(), names_runtime)) return {};
+  std::vector<SharedLibrary> resolve_libraries(const ElfFile& executable, const fs::path& path,
+                                               const std::string& name) {
+    if (!links_runtime(path)) return {};
     if (executable.get_interpreter().empty()) {
-      reject_program("{} is a shared library; name an executable", get_command_name());
+      reject_program("{} is a shared library; name an executable", name);
     }
     // The race detector does not cover the low addresses at which it would be loaded.
     if (!executable.is_position_independent()) {
       reject_program("{} is not position-independent; rebuild it without -no-pie and -fno-pie",
-                     get_command_name());
+                     name);
     }
     LibraryQuery query{path, executable.get_interpreter(), source_.base_directory};
     if (source_.environment.contains(kSearchPathVariable)) {
@@ -163,15 +154,58 @@ class ProgramLoader {
     }
   }
 
+  // All executables of the program share their libraries.
+  void add_library(const SharedLibrary& library) {
+    if (library.name.starts_with("libtsan.")) {
+      reject_program("{} links {}; remove -fsanitize=thread from its link options",
+                     get_command_name(), library.name);
+    }
+    std::vector<ProgramFile>& libraries = program_.manifest.libraries;
+    const ProgramFile file = add_file(library.name, library.path);
+    if (const auto other = std::ranges::find(libraries, file.name, &ProgramFile::name);
+        other != libraries.end()) {
+      if (other->hash == file.hash) return;
+      reject_program("{} and its `commands` need two different files with the name {}; rename one",
+                     get_command_name(), quote_text(file.name));
+    }
+    libraries.push_back(file);
+    if (!is_system_library(library.name))
+      binaries_.push_back({library.name, ElfFile(library.path)});
+  }
+
+  void add_child_executable(const fs::path& path) {
+    Manifest& manifest = program_.manifest;
+    const std::string name = path.filename();
+    if (add_file(name, path) == manifest.executable ||
+        std::ranges::count(manifest.child_executable_names, name) != 0)
+      return;
+    // LD_PRELOAD separates its paths by those characters.
+    if (name == manifest.executable.name || name.find_first_of(" :") != std::string::npos) {
+      reject_program(
+          "the file name of the command {} is that of the program, or has a space or a colon; "
+          "rename it",
+          quote_text(path.string()));
+    }
+    const std::vector<SharedLibrary> libraries =
+        resolve_libraries(ElfFile(path), path, path.string());
+    add_library({name, path});
+    manifest.child_executable_names.push_back(name);
+    for (const SharedLibrary& library : libraries) add_library(library);
+  }
+
   void add_commands() {
+    std::vector<fs::path> paths;
+    for (const fs::path& path : find_declared_commands(source_)) {
+      links_runtime(path) ? add_child_executable(path) : paths.push_back(path);
+    }
     const auto runs_commands = [](const NamedBinary& binary) {
       return std::ranges::any_of(binary.file.get_imported_names(), [](std::string_view name) {
         return name == "system" || name == "popen";
       });
     };
-    if (source_.commands.empty() && std::ranges::none_of(binaries_, runs_commands)) return;
+    if (paths.empty() && std::ranges::none_of(binaries_, runs_commands)) return;
     program_.manifest.commands =
-        collect_commands(source_, std::bind_front(&ProgramLoader::add_file, this));
+        collect_commands(source_, paths, std::bind_front(&ProgramLoader::add_file, this));
   }
 
   const ProgramSource& source_;

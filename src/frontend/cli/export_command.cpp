@@ -121,6 +121,9 @@ std::string format_run_command(const Manifest& manifest, const TreeLimits& limit
   for (const std::string& argument : manifest.recovery_arguments) {
     add_option("--recovery-argument", argument);
   }
+  for (const std::string& name : manifest.child_executable_names) {
+    add_option("--command", (output_directory / "lib" / name).string());
+  }
   for (const std::string& name : manifest.commands.declared_names) {
     add_option("--command", (output_directory / "commands" / name).string());
   }

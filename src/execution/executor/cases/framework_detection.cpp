@@ -34,7 +34,9 @@ std::unique_ptr<CaseAdapter> detect_case_adapter(const Program& program, CaseRun
   std::vector<ProgramFile> binaries{program.manifest.executable};
   std::ranges::copy(program.manifest.libraries, std::back_inserter(binaries));
   for (const ProgramFile& binary : binaries) {
-    if (is_system_library(binary.name)) continue;
+    if (is_system_library(binary.name) ||
+        std::ranges::count(program.manifest.child_executable_names, binary.name) != 0)
+      continue;
     const ElfFile file(program.paths_by_hash.at(binary.hash));
     const std::string_view constants = file.read_section(".rodata");
     for (const DetectableFramework& framework : kDetectableFrameworks) {

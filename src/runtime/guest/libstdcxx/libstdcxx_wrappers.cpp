@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 
+#include "runtime/guest/kernel/processes/start_image.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/libstdcxx/stream_checks.h"
 
@@ -23,6 +24,9 @@ using ListNode = std::__detail::_List_node_base;
 
 void check_stream_operation(void* stream) {
   if (std::ranges::count(guest_configuration.standard_streams, to_address(stream)) != 0) return;
+  if (const LoadedExecutable* child = find_child_executable();
+      child != nullptr && std::ranges::count(child->copied_streams, to_address(stream)) != 0)
+    return;
   // In the Itanium ABI, the offset of the virtual base std::basic_ios precedes the virtual table.
   const ptrdiff_t base_offset = (*static_cast<ptrdiff_t**>(stream))[-3];
   constexpr ptrdiff_t kWidthOffset = 16;  // In std::ios_base. libc++ has the precision there.

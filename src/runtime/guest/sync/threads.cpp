@@ -17,6 +17,7 @@
 #include "runtime/guest/kernel/core/kernel_thread.h"
 #include "runtime/guest/kernel/faults/crash_points.h"
 #include "runtime/guest/kernel/processes/processes.h"
+#include "runtime/guest/kernel/processes/start_image.h"
 #include "runtime/guest/kernel/signals.h"
 #include "runtime/guest/kernel/thread_attributes.h"
 #include "runtime/guest/libc/glibc_internals.h"
@@ -75,6 +76,15 @@ VectorEntry* create_dynamic_thread_vector() {
   return entries + 1;
 }
 
+// The loader takes a child executable for a library, and initializes another block for it.
+void initialize_executable_tls(uint64_t descriptor) {
+  const LoadedExecutable* executable = find_child_executable();
+  if (executable == nullptr) return;
+  const auto& [bytes, size] = executable->thread_local_image;
+  clear_bytes(to_pointer(descriptor - size), size);
+  copy_bytes(to_pointer(descriptor - size), bytes.data(), bytes.size());
+}
+
 // The descriptor at `address` must hold zeros.
 void initialize_descriptor(uint64_t address, ThreadId thread, VectorEntry* dynamic_thread_vector) {
   auto* descriptor = to_pointer<DescriptorHeader>(address);
@@ -86,6 +96,7 @@ void initialize_descriptor(uint64_t address, ThreadId thread, VectorEntry* dynam
                  .pointer_guard = get_own_descriptor().pointer_guard};
   set_kernel_thread_id(address, thread);
   _dl_allocate_tls_init(descriptor, false);
+  initialize_executable_tls(address);
 }
 
 void create_descriptor(ThreadId thread) {
@@ -352,6 +363,7 @@ void restart_thread(ThreadId id) {
     initialize_descriptor(handle, id, header.dynamic_thread_vector);
     uselocale(LC_GLOBAL_LOCALE);
   }
+  initialize_executable_tls(handle);
   set_kernel_thread_id(handle, id);
   adopt_descriptor(id);
   thread.is_detached = false;

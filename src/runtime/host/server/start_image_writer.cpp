@@ -10,6 +10,7 @@
 #include "runtime/guest/kernel/processes/start_image.h"
 #include "runtime/guest/process_variables.h"
 #include "runtime/host/machine/native/real_mappings.h"
+#include "runtime/host/server/child_binding.h"
 #include "runtime/host/support/modules.h"
 #include "runtime/host/support/program_objects.h"
 #include "runtime/host/support/system.h"
@@ -17,13 +18,11 @@
 namespace heddle::runtime {
 namespace {
 
-bool imports_exec_function() {
-  return std::ranges::any_of(list_program_objects(), [](const ProgramObject& object) {
-    return std::ranges::any_of(object.list_symbol_relocations(), [](const SymbolRelocation& entry) {
-      return entry.symbol->st_shndx == SHN_UNDEF &&
-             (entry.name.starts_with("execl") || entry.name.starts_with("execv") ||
-              entry.name.starts_with("posix_spawn"));
-    });
+bool imports_exec_function(const ProgramObject& object) {
+  return std::ranges::any_of(object.list_symbol_relocations(), [](const SymbolRelocation& entry) {
+    return entry.symbol->st_shndx == SHN_UNDEF &&
+           (entry.name.starts_with("execl") || entry.name.starts_with("execv") ||
+            entry.name.starts_with("posix_spawn"));
   });
 }
 
@@ -80,18 +79,35 @@ std::vector<SavedPage> save_pages(RangeSpan ranges) {
   return pages;
 }
 
+std::vector<LoadedExecutable> list_executables() {
+  std::vector<LoadedExecutable> executables{
+      {duplicate_text(to_pointer<char>(getauxval(AT_EXECFN))), getauxval(AT_ENTRY)}};
+  for (const ProgramObject& object : list_program_objects()) {
+    if (!is_child_executable(object)) continue;
+    const ChildBinding binding = bind_child_executable(object);
+    executables.push_back({duplicate_text(object.path),
+                           object.load_bias + to_pointer<Elf64_Ehdr>(object.load_bias)->e_entry,
+                           store_constants(binding.patches),
+                           store_constants(binding.copied_streams), binding.thread_local_image,
+                           binding.refusal});
+  }
+  if (executables.size() > 1) disable_child_libraries();
+  return executables;
+}
+
 }  // namespace
 
 void save_start_image() {
-  start_image.loader_start_address = imports_exec_function() ? find_loader_start() : 0;
-  if (start_image.loader_start_address == 0) return;
+  const std::vector<ProgramObject> objects = list_program_objects();
+  if (std::ranges::none_of(objects, is_child_executable) &&
+      std::ranges::none_of(objects, imports_exec_function))
+    return;
+  start_image.loader_start_address = find_loader_start();
+  start_image.executables = store_constants(list_executables());
   const RangeList ranges = subtract_ranges(RealMappings::list_variable_ranges(),
                                            merge_ranges(list_process_variables(true)));
   start_image.ranges = store_constants(ranges);
   start_image.pages = store_constants(save_pages(ranges));
-  const std::string_view path = to_pointer<char>(getauxval(AT_EXECFN));
-  start_image.executables = store_constants<LoadedExecutable>(
-      {{duplicate_text(path.substr(path.rfind('/') + 1)), getauxval(AT_ENTRY)}});
 }
 
 }  // namespace heddle::runtime

@@ -2,10 +2,14 @@
 
 #include <dlfcn.h>
 #include <link.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <span>
 #include <string_view>
+
+#include "runtime/host/support/range_list.h"
+#include "runtime/host/support/system.h"
 
 namespace heddle::runtime {
 
@@ -27,6 +31,11 @@ namespace {
 AddressRange get_loaded_range(const dl_phdr_info& object, const Elf64_Phdr& header) {
   const uint64_t begin = object.dlpi_addr + header.p_vaddr;
   return {begin, begin + header.p_memsz};
+}
+
+RangeList& get_variable_pages() {
+  static RangeList* const kPages = new RangeList;
+  return *kPages;
 }
 
 bool has_name_stem(const runtime_api::Module& module, const char* stem) {
@@ -107,6 +116,19 @@ std::vector<AddressRange> list_code_ranges() {
   return ranges;
 }
 
+void make_page_variable(uint64_t address) {
+  RangeList& pages = get_variable_pages();
+  if (contains_address(pages, address)) return;
+  const uint64_t begin = address / kPageSize * kPageSize;
+  if (call_kernel(SYS_mprotect, begin, kPageSize, PROT_READ | PROT_WRITE) < 0) {
+    exit_with_error("cannot make the relocations of a library writable");
+  }
+  pages.push_back({begin, begin + kPageSize});
+  pages = merge_ranges(std::move(pages));
+}
+
+const std::vector<AddressRange>& list_variable_pages() { return get_variable_pages(); }
+
 std::vector<AddressRange> list_constant_ranges() {
   std::vector<AddressRange> ranges;
   for (const dl_phdr_info& object : list_loaded_objects()) {
@@ -116,7 +138,9 @@ std::vector<AddressRange> list_constant_ranges() {
       if (header.p_type == PT_LOAD && (header.p_flags & PF_W) == 0) {
         ranges.push_back({begin, align_up(range.end, kPageSize)});
       } else if (header.p_type == PT_GNU_RELRO) {
-        ranges.push_back({begin, range.end / kPageSize * kPageSize});
+        const AddressRange pages{begin, range.end / kPageSize * kPageSize};
+        std::ranges::copy(subtract_ranges({&pages, 1}, list_variable_pages()),
+                          std::back_inserter(ranges));
       }
     }
   }

@@ -23,6 +23,11 @@ bool is_library_loaded(const char* stem);
 // The C and C++ runtime libraries. Their internal synchronization is not part of a schedule.
 std::vector<AddressRange> list_system_library_ranges();
 
+// Makes a page of relocated constants writable, and a variable of each process.
+void make_page_variable(uint64_t address);
+// Those pages, merged.
+const std::vector<AddressRange>& list_variable_pages();
+
 // Code and data that cannot change. The vDSO is left out, since it reads the real time.
 std::vector<AddressRange> list_constant_ranges();
 // The executable part of those.

@@ -19,17 +19,14 @@ constexpr auto kInfrastructureStems = std::to_array<std::string_view>(
      "/libunwind.so.1", "/ld-linux", "/ld.so"});
 
 std::vector<ProgramObject> list_objects(bool is_standard_library) {
-  std::vector<ProgramObject> objects;
-  for (const dl_phdr_info& object : list_loaded_objects()) {
+  std::vector<ProgramObject> objects = list_all_objects();
+  std::erase_if(objects, [&](const ProgramObject& object) {
     const auto is_in_path = [&](std::string_view stem) {
-      return std::string_view(object.dlpi_name).find(stem) != std::string_view::npos;
+      return std::string_view(object.path).find(stem) != std::string_view::npos;
     };
-    if (std::ranges::none_of(kInfrastructureStems, is_in_path) &&
-        std::ranges::any_of(kStandardLibraryStems, is_in_path) == is_standard_library) {
-      objects.push_back(
-          {object.dlpi_addr, {object.dlpi_phdr, object.dlpi_phnum}, object.dlpi_name});
-    }
-  }
+    return std::ranges::any_of(kInfrastructureStems, is_in_path) ||
+           std::ranges::any_of(kStandardLibraryStems, is_in_path) != is_standard_library;
+  });
   return objects;
 }
 
@@ -40,12 +37,8 @@ AddressRange get_segment(const ProgramObject& object, const Elf64_Phdr& header) 
 
 // Returns 0 if there is no such entry. The loader has added the load bias to addresses.
 uint64_t find_dynamic_value(const ProgramObject& object, int64_t tag) {
-  const auto header =
-      std::ranges::find(object.headers, Elf64_Word{PT_DYNAMIC}, &Elf64_Phdr::p_type);
-  if (header == object.headers.end()) return 0;
-  const auto* entry = to_pointer<Elf64_Dyn>(get_segment(object, *header).begin);
-  while (entry->d_tag != tag && entry->d_tag != DT_NULL) ++entry;
-  return entry->d_tag == tag ? entry->d_un.d_val : 0;
+  const Elf64_Dyn* entry = object.find_dynamic_entry(tag);
+  return entry != nullptr ? entry->d_un.d_val : 0;
 }
 
 int get_page_protection(const ProgramObject& object, uint64_t address) {
@@ -92,6 +85,47 @@ std::vector<SymbolRelocation> ProgramObject::list_symbol_relocations() const {
   return relocations;
 }
 
+const Elf64_Dyn* ProgramObject::find_dynamic_entry(int64_t tag) const {
+  const auto header = std::ranges::find(headers, Elf64_Word{PT_DYNAMIC}, &Elf64_Phdr::p_type);
+  if (header == headers.end()) return nullptr;
+  const auto* entry = to_pointer<Elf64_Dyn>(get_segment(*this, *header).begin);
+  while (entry->d_tag != tag && entry->d_tag != DT_NULL) ++entry;
+  return entry->d_tag == tag ? entry : nullptr;
+}
+
+// The table has four words, a Bloom filter, the buckets, and a chain word for each symbol from the
+// first hashed one on.
+const Elf64_Sym* ProgramObject::find_symbol(std::string_view name) const {
+  const auto* table = to_pointer<uint32_t>(find_dynamic_value(*this, DT_GNU_HASH));
+  if (table == nullptr || table[0] == 0) return nullptr;
+  const auto [bucket_count, first_index, filter_size] = std::array{table[0], table[1], table[2]};
+  const uint32_t* buckets = table + 4 + size_t{2} * filter_size;
+  uint32_t hash = 5381;
+  for (const char character : name) hash = hash * 33 + static_cast<uint8_t>(character);
+  const auto* symbols = to_pointer<Elf64_Sym>(find_dynamic_value(*this, DT_SYMTAB));
+  const char* names = to_pointer<char>(find_dynamic_value(*this, DT_STRTAB));
+  for (uint32_t index = buckets[hash % bucket_count]; index != 0; ++index) {
+    const Elf64_Sym& symbol = symbols[index];
+    if (symbol.st_shndx != SHN_UNDEF && name == names + symbol.st_name) return &symbol;
+    if ((buckets[bucket_count + index - first_index] & 1) != 0) break;
+  }
+  return nullptr;
+}
+
+std::vector<std::string_view> ProgramObject::list_needed_names() const {
+  const char* names = to_pointer<char>(find_dynamic_value(*this, DT_STRTAB));
+  std::vector<std::string_view> needed_names;
+  for (const Elf64_Dyn* entry = find_dynamic_entry(DT_NEEDED);
+       entry != nullptr && entry->d_tag != DT_NULL; ++entry) {
+    if (entry->d_tag == DT_NEEDED) needed_names.emplace_back(names + entry->d_un.d_val);
+  }
+  return needed_names;
+}
+
+bool ProgramObject::is_constant(uint64_t address) const {
+  return (get_page_protection(*this, address) & PROT_WRITE) == 0;
+}
+
 void ProgramObject::patch_memory(uint64_t address, const void* bytes, size_t size) const {
   const uint64_t page = address / kPageSize * kPageSize;
   const int protection = get_page_protection(*this, address);
@@ -100,6 +134,17 @@ void ProgramObject::patch_memory(uint64_t address, const void* bytes, size_t siz
   }
   std::memcpy(to_pointer(address), bytes, size);
   call_kernel(SYS_mprotect, page, address + size - page, protection);
+}
+
+std::vector<ProgramObject> list_all_objects() {
+  std::vector<ProgramObject> objects;
+  for (const dl_phdr_info& object : list_loaded_objects()) {
+    objects.push_back({object.dlpi_addr,
+                       {object.dlpi_phdr, object.dlpi_phnum},
+                       object.dlpi_name,
+                       to_address(object.dlpi_tls_data)});
+  }
+  return objects;
 }
 
 std::vector<ProgramObject> list_program_objects() { return list_objects(false); }

@@ -85,7 +85,9 @@ void redirect_libc_imports() {
     const bool is_instrumented =
         std::ranges::count(relocations, "__tsan_init", &SymbolRelocation::name) != 0;
     for (const auto& [type, address, name, symbol] : relocations) {
-      if (type == R_X86_64_COPY && is_libc_data(to_address(dlsym(RTLD_NEXT, name.data())))) {
+      // A child executable has the second type in place of the first.
+      if ((type == R_X86_64_COPY || type == R_X86_64_NONE) &&
+          is_libc_data(to_address(dlsym(RTLD_NEXT, name.data())))) {
         copied_variables->push_back({address, address + symbol->st_size});
       }
       const bool is_pointer =

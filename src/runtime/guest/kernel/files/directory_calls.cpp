@@ -155,8 +155,9 @@ int read_link(int base, const char* path, char* buffer, int capacity) {
           base, path, AT_SYMLINK_NOFOLLOW | (path != nullptr ? AT_EMPTY_PATH : 0), inode))
     return error;
   if (!inode->is_link()) return *path == 0 ? -ENOENT : -EINVAL;
-  const int size = std::min<int>(inode->text.size(), capacity);
-  return copy_to_user(buffer, inode->text.data(), size) != 0 ? -EFAULT : size;
+  const std::string_view target = inode->get_link_target();
+  const int size = std::min<int>(target.size(), capacity);
+  return copy_to_user(buffer, target.data(), size) != 0 ? -EFAULT : size;
 }
 
 struct ListedEntry {

@@ -270,7 +270,9 @@ void add_system_files() {
   for (const auto& [path, device] : kDevices) add_inode(path, S_IFCHR | 0666).device = device;
   for (const char* path : {"/dev/shm", "/var/tmp"}) create_directories(path).mode |= 01777;
   create_directories("/dev/shm").storage = Storage::kMemory;
-  add_inode("/proc/self/exe", S_IFLNK | 0777).text = to_pointer<char>(getauxval(AT_EXECFN));
+  Inode& executable_link = add_inode("/proc/self/exe", S_IFLNK | 0777);
+  executable_link.text = to_pointer<char>(getauxval(AT_EXECFN));
+  file_system.executable_link = &executable_link;
 }
 
 void open_standard_streams() {

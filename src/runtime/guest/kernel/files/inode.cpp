@@ -1,5 +1,6 @@
 #include "runtime/guest/kernel/files/inode.h"
 
+#include "runtime/guest/kernel/processes/start_image.h"
 #include "runtime/guest/process_variables.h"
 #include "runtime/host/support/hash.h"
 
@@ -42,6 +43,12 @@ Inode* create_file_inode(uint32_t mode) {
   inode->update_times();
   inode->access_time = inode->change_time;
   return inode;
+}
+
+std::string_view Inode::get_link_target() const {
+  const LoadedExecutable* child =
+      this == file_system.executable_link ? find_child_executable() : nullptr;
+  return child != nullptr ? child->path : text;
 }
 
 void Inode::discard_if_unused() {

@@ -45,6 +45,8 @@ struct Inode {
   void inherit_storage(const Inode& directory) {
     if (directory.storage == Storage::kMemory) storage = Storage::kMemory;
   }
+  // /proc/self/exe has another target in a process that runs a child executable.
+  std::string_view get_link_target() const;
   bool is_unused() const { return link_count == 0 && open_count == 0; }
   // Frees the content of a file that nothing refers to.
   void discard_if_unused();
@@ -117,6 +119,7 @@ struct UndeclaredEntry {
 // The kernel's part of the files, which outlasts a process.
 struct alignas(kPageSize) FileSystem {
   Inode* root;
+  const Inode* executable_link;
   std::span<const UndeclaredEntry> undeclared_entries;  // Sorted by key.
   uint64_t initial_inodes_end;  // Those below this address are the same in every start.
 };

@@ -46,7 +46,7 @@ int read_status(int base, const char* path, int flags, struct stat& status) {
     status.st_size = inode == process_files.descriptor_directory ? 0 : kPageSize;
   } else {
     if (!inode->is_regular() && !inode->is_link() && inode->link_count == 0) status.st_nlink = 1;
-    status.st_size = inode->is_link() ? inode->text.size() : inode->content.get_size();
+    status.st_size = inode->is_link() ? inode->get_link_target().size() : inode->content.get_size();
   }
   status.st_uid = status.st_gid = kVirtualUserId;
   status.st_blksize = kPageSize;

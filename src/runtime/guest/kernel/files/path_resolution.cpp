@@ -76,7 +76,8 @@ int walk_path(Inode* directory, std::string_view path, LastComponent mode, PathW
     if (result.inode->is_link() && follows_link) {
       if (walk.remaining_link_count-- == 0) return -ELOOP;
       const LastComponent link_mode = has_slash ? LastComponent::kFollow : mode;
-      if (const int error = walk_path(directory, result.inode->text, link_mode, walk, result))
+      if (const int error =
+              walk_path(directory, result.inode->get_link_target(), link_mode, walk, result))
         return error;
     }
     if (has_slash && result.inode != nullptr && !result.inode->is_directory()) return -ENOTDIR;

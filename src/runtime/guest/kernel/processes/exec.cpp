@@ -31,20 +31,22 @@ namespace {
 constexpr uint64_t kInitialStackBytes = 8 * kMebibyte;
 constexpr uint64_t kMaxArgumentBytes = kInitialStackBytes / 4;
 
-// Any path with the file name of an executable leads to it. Otherwise this returns an error.
+// Returns -ENOENT if no executable has the file name `name`.
+int find_executable_index(std::string_view name) {
+  const std::span executables = start_image.executables;
+  const auto found = std::ranges::find(executables, name, &LoadedExecutable::get_name);
+  return found != executables.end() ? static_cast<int>(found - executables.begin()) : -ENOENT;
+}
+
+// Any path with the file name of an executable leads to it. Returns its index, or an error.
 int find_executable(std::string_view path) {
-  const std::string_view name = path.substr(path.rfind('/') + 1);
-  for (size_t index = 0; index < start_image.executables.size(); ++index) {
-    if (start_image.executables[index].name == name) return static_cast<int>(index);
-  }
+  if (const int index = find_executable_index(path.substr(path.rfind('/') + 1)); index >= 0)
+    return index;
   ResolvedPath resolved;
   if (const int error = resolve_path(AT_FDCWD, path, LastComponent::kFollow, resolved))
     return error;
   if (resolved.inode == nullptr) return -ENOENT;
-  if (resolved.inode->storage == Storage::kSystem && !start_image.executables.empty() &&
-      resolved.name == start_image.executables.front().name) {
-    return static_cast<int>(guest_process.executable_index);
-  }
+  if (const int index = find_executable_index(resolved.name); index >= 0) return index;
   if (!resolved.inode->is_regular() || !resolved.inode->permits_access(X_OK)) return -EACCES;
   refuse_undeclared_path(path);
 }
@@ -140,8 +142,11 @@ int execute_file(const char* path_pointer, char* const* argument_array,
   if (start_image.executables.empty()) {
     refuse_feature("execve in a program that imports no function of the exec family");
   }
+  if (start_image.loader_start_address == 0) refuse_feature("exec with this dynamic loader");
   const int index = find_executable(path);
   if (index < 0) return index;
+  const LoadedExecutable& executable = start_image.executables[index];
+  if (executable.refusal != nullptr) refuse_feature(executable.refusal);
   uint64_t total_size = 0;
   const std::span<char* const> arguments = load_text_array(argument_array, total_size);
   const std::span<char* const> environment = load_text_array(environment_array, total_size);
@@ -160,8 +165,9 @@ int execute_file(const char* path_pointer, char* const* argument_array,
   clear_bytes(&guest_process.keys, sizeof guest_process.keys);
   const ThreadId thread = current_thread_id;
   restore_start_image();
+  for (const auto& [address, value] : executable.patches) *to_pointer<uint64_t>(address) = value;
   restart_thread(thread);
-  enter_loader(stack_pointer, start_image.executables[index].entry_address);
+  enter_loader(stack_pointer, executable.entry_address);
 }
 
 constexpr ModelledCall kExecTable[] = {HEDDLE_CALL(execve, kProcess, execute_file)};

@@ -71,7 +71,9 @@ RangeList RealMappings::list_variable_ranges() {
       std::ranges::copy(variables, std::back_inserter(ranges));
   }
   add_loader_memory(merge_ranges(std::move(objects)), ranges);
-  return subtract_ranges(merge_ranges(std::move(ranges)), merge_ranges(std::move(constants)));
+  ranges = subtract_ranges(merge_ranges(std::move(ranges)), merge_ranges(std::move(constants)));
+  std::ranges::copy(list_variable_pages(), std::back_inserter(ranges));
+  return merge_ranges(std::move(ranges));
 }
 
 // The private memory that a process has before its first system call, without the thread regions.
