@@ -18,6 +18,8 @@ constexpr int32_t kBypassedRunCount = 64 * kInitialSearchCredit;
 // container.
 constexpr int32_t kCreditPerRejection = 16;
 constexpr int32_t kBypassedRunCountAfterRejection = 2048;
+// Without this margin, the plain misses between the rejections could start the long bypass.
+constexpr int32_t kMinCreditAfterRejection = kInitialSearchCredit / 2;
 
 const SearchState& get_search_state() { return get_translator_data().search_state; }
 
@@ -93,6 +95,7 @@ class SearchEmitter {
     main_.emit_operation(kCompare, to_memory(state.is_rejected), 0, 1);
     const uint64_t acceptance = main_.emit_branch(kZero, 0);
     main_.emit_operation(kSubtract, to_memory(*loop_.credit), kCreditPerRejection, 8);
+    main_.emit_operation(kCompare, to_memory(*loop_.credit), kMinCreditAfterRejection, 8);
     emit_credit_reset(kNotSign, kBypassedRunCountAfterRejection - kBypassedRunCount);
     const uint64_t skip = main_.emit_jump(0);
     Assembler::patch_jump(acceptance, main_.get_address());

@@ -40,14 +40,11 @@ void load_lines(const uint8_t* page) {
   }
 }
 
-void warm_dense_page(uint64_t page) {
+// Whether this is the segment's first touch of a heap page whose previous segment used many lines.
+bool is_new_dense_page(uint64_t page) {
   constexpr uint8_t kMinLineCount = 16;
-  if (get_page_flag(page) != kUntouchedPage || !kHeaps.get_range().contains(page * kPageSize) ||
-      page_tracker->statuses[page].previous_line_count < kMinLineCount) {
-    return;
-  }
-  load_lines(get_shadow(page * kPageSize));
-  load_lines(to_pointer(page * kPageSize));
+  return get_page_flag(page) == kUntouchedPage && kHeaps.get_range().contains(page * kPageSize) &&
+         page_tracker->statuses[page].previous_line_count >= kMinLineCount;
 }
 
 uint64_t get_capacity_log(uint64_t lines) {
@@ -57,9 +54,11 @@ uint64_t get_capacity_log(uint64_t lines) {
 }  // namespace
 
 [[gnu::flatten]] void VersionedMemory::prepare_page(TouchedPage& touched, bool is_write) {
-  warm_dense_page(touched.page);
+  const bool is_dense = is_new_dense_page(touched.page);
+  if (is_dense) load_lines(get_shadow(touched.page * kPageSize));
   Page& page = instance_->get_current_page(touched.page);
   if (page.state == State::kDeferred) return instance_->copy_content(touched.page);
+  if (is_dense) load_lines(to_pointer(touched.page * kPageSize));
   if (touched.saved_bytes != nullptr ||
       (page.state != State::kUnseen && (page.state != State::kModified || !is_write))) {
     return;
