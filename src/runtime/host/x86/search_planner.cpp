@@ -118,9 +118,8 @@ class SearchPlanner {
     loop.entry_register = dead_before[0];
     loop.scratch_register = dead_before[1];
     loop.final_register = dead_after[0];
-    loop.signature = {fragment_.blocks[entry_].operations.front().instruction.address,
-                      fragment_.blocks[exit_target_].operations.front().instruction.address,
-                      key_state_, result_state_, cleared};
+    loop.signature = {get_guest_address(entry_), get_guest_address(exit_target_), key_state_,
+                      result_state_, cleared};
     return loop;
   }
 
@@ -167,6 +166,11 @@ class SearchPlanner {
 
  private:
   bool is_in_loop(BlockIndex index) const { return std::ranges::binary_search(body_, index); }
+  // The lookup of another search loop stands for that loop's entry.
+  uint64_t get_guest_address(BlockIndex index) const {
+    const GuestOperation& first = fragment_.blocks[index].operations.front();
+    return first.search != nullptr ? first.search->signature[0] : first.instruction.address;
+  }
   // Of the copy of the loop that starts at block `copy`.
   BlockIndex get_entry(BlockIndex copy) const {
     return copy + (std::ranges::find(body_, entry_) - body_.begin());
