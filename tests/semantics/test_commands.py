@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
 from pathlib import Path
@@ -11,6 +12,7 @@ import pytest
 from support.client import write_suite
 from support.compiler import compile_program, compile_text
 from support.executors import explore_with_both_executors
+from support.local_cluster import start_cluster
 
 SOURCE = "fixtures/run_commands.c"
 
@@ -22,6 +24,7 @@ SCRIPTS = {
         "find . -type f | sort | xargs md5sum",
         "rm -f srv*.log 2> /dev/null; rm missing; rmdir a; rm -rf a d*; ls",
         "umask 027; touch m; install -m 600 h i; truncate -s 3 h; stat -c '%n %a %s' m i h",
+        "touch -d '2 days ago' old; find . -name old -mtime +1; ulimit -c 0; rm old",
         "touch -d 2020-01-02 m; date -u -r m +%F; cd f/b && ls && cd ../.. && cmp f/b/c i",
     ],
     "archives": [
@@ -154,6 +157,28 @@ def test_declared_command_is_shipped(client, tmp_path):
     assert f"--command={tmp_path}/export/commands/tool" in export.stdout
 
 
+def test_worker_runs_the_shipped_command(tmp_path):
+    tool = tmp_path / "tool"
+    tool.write_text("#!/bin/sh\necho shipped | tr a-z A-Z\n")
+    with start_cluster(tmp_path / "cluster", "--workers", 1) as cluster:
+        cluster.signal_node("worker-0", signal.SIGSTOP)
+        command = [compile_program(SOURCE), "tool"]
+        options = ["--detach", "--command", tool]
+        run_id = cluster.client.run_command(
+            "run", *options, "--", *command, exit_codes=(0,)
+        ).stdout.strip()
+        tool.unlink()
+        cluster.signal_node("worker-0", signal.SIGCONT)
+        program = cluster.client.read_report("wait", run_id).get_program()
+    assert get_output(program) == "SHIPPED\nstatus of command 1: 0\n"
+
+
+def test_command_does_not_outlive_its_schedule(client, tmp_path):
+    program = run_commands(client, tmp_path, "sleep 1000 &")
+    assert get_output(program) == "status of command 1: 0\n"
+    assert list_command_processes(tmp_path) == []
+
+
 def test_missing_declared_command_is_rejected(client):
     options = ["--command", "heddle_has_no_such_command"]
     result = client.run_command("run", *options, "--", compile_program(SOURCE), exit_codes=(2,))
@@ -179,6 +204,7 @@ def test_command_gets_no_fault_and_its_changes_need_a_sync(client, tmp_path):
         entry = {"command": [compile_text(text), script], **settings}
         program = explore_with_both_executors(client, tmp_path, entry).get_program()
         assert (program["status"], len(program["bugs"])) == ("complete", bug_count)
+        assert all("program.c:11" in str(bug["deviations"]) for bug in program["bugs"])
 
 
 @pytest.mark.usefixtures("unconditional_memoization")

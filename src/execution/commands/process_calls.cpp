@@ -115,6 +115,9 @@ CallOutcome ProcessTree::serve_call(TracedProcess& process) {
     case SYS_getgroups:
     case SYS_sched_yield:
       return 0;
+    case SYS_prlimit64:  // No process dumps its core anyway.
+      if (get_argument(1) == RLIMIT_CORE && get_argument(3) == 0) return 0;
+      break;
     case SYS_getrusage:
       process.write_value(get_argument(1), rusage{});
       return 0;
@@ -366,10 +369,8 @@ CallOutcome ProcessTree::poll_descriptors(TracedProcess& process) {
                                                                           : std::nullopt;
 }
 
-// The model's time is that of its files. As in Linux, the clock is a little later.
 int64_t ProcessTree::read_time_ns() {
-  constexpr int64_t kClockLeadNs = 1'000;
-  return model_.send_request(ModelRequest(ModelRequest::Kind::kReadTime)).result + kClockLeadNs;
+  return model_.send_request(ModelRequest(ModelRequest::Kind::kReadTime)).result;
 }
 
 int64_t ProcessTree::fill_random_bytes(const TracedProcess& process) {

@@ -83,17 +83,22 @@ ProcessTree::~ProcessTree() {
 
 int ProcessTree::run_command(const CommandLaunch& launch) {
   start_first_process(launch);
+  const auto is_running = [](const TracedProcess& process) { return !process.wait_status; };
   for (bool has_reported_exit = false;;) {
     bool has_progress = false;
-    for (TracedProcess& process : processes_) has_progress |= run_process(process);
+    for (TracedProcess& process : processes_) {
+      has_progress |= run_process(process);
+      if (!first_status_) continue;
+      if (std::ranges::none_of(processes_, is_running)) return *first_status_;
+      // The program may continue before the processes that outlast the first one.
+      if (!std::exchange(has_reported_exit, true)) {
+        model_.send_request(ModelRequest(ModelRequest::Kind::kExit).add_number(*first_status_));
+      }
+    }
     std::erase_if(processes_, [&](const TracedProcess& process) {
       const TracedProcess* parent = find_process(process.parent_id);
       return process.wait_status && (parent == nullptr || parent->wait_status);
     });
-    if (processes_.empty()) return first_status_.value();
-    if (first_status_ && !std::exchange(has_reported_exit, true)) {
-      model_.send_request(ModelRequest(ModelRequest::Kind::kExit).add_number(*first_status_));
-    }
     if (!has_progress) wait_for_change();
   }
 }

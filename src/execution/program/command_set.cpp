@@ -18,11 +18,12 @@ namespace {
 
 // docs/users/commands.md has the same list.
 constexpr const char* kDefaultCommandNames =
-    "[ addr2line awk base64 basename bash cat chmod cksum cmp comm cp cut date dd diff dirname du "
-    "echo egrep env expr false find grep gunzip gzip head hostname id install ln ls md5sum mkdir "
-    "mktemp mv nproc od paste printf pwd readlink realpath rm rmdir sed seq sh sha1sum sha256sum "
-    "sleep sort split stat sync tac tail tar tee test touch tr true truncate uname uniq unlink wc "
-    "which whoami xargs yes zcat";
+    "[ addr2line awk base64 basename bash cat chgrp chmod chown cksum cmp comm cp cut date dd diff "
+    "dirname du echo egrep env expand expr fallocate false fgrep find fold grep gunzip gzip head "
+    "hostname id install join link ln ls md5sum mkdir mktemp mv nl nproc od paste printenv printf "
+    "pwd readlink realpath rev rm rmdir sed seq sh sha1sum sha256sum sha512sum shuf sleep sort "
+    "split stat sync tac tail tar tee test touch tr true truncate uname uniq unlink wc which "
+    "whoami xargs yes zcat";
 constexpr const char* kSystemCommandPath = "/usr/bin:/bin";
 
 std::vector<std::string> split_text(const std::string& text, char separator) {

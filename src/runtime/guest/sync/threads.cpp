@@ -281,7 +281,7 @@ GuestThread& create_thread(ThreadRole role, void* (*routine)(void*), void* argum
   GuestThread& thread = get_guest_thread(id);
   thread.id == id ? reset_thread(thread) : create_descriptor(id);
   thread.id = id;
-  get_kernel_thread(id).process = role == ThreadRole::kKernelTimer ? 0 : get_current_process();
+  get_kernel_thread(id).process = role == ThreadRole::kProgram ? get_current_process() : 0;
   thread.routine = routine;
   thread.argument = argument;
   return thread;

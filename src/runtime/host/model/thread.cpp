@@ -8,7 +8,7 @@ namespace {
 // Returns the process of the new `thread`.
 ProcessId choose_process(const SyncState& sync, ThreadRole role, ThreadId thread) {
   if (role == ThreadRole::kProcess) return thread;
-  return role == ThreadRole::kKernelTimer ? 0 : sync.processes.get_selected();
+  return role == ThreadRole::kProgram ? sync.processes.get_selected() : 0;
 }
 
 Word create_thread(Operation& operation) {

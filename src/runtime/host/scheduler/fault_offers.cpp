@@ -36,7 +36,7 @@ std::optional<Word> FaultOffers::offer_fault(ThreadId thread) {
   if (request.object != 0 && !state_.undo_log.is_logging()) {
     steps_by_change_id_[request.object] = deviations.get_step();
   }
-  if (is_exempt(thread, is_crash_kind(kind) && request.object == 0)) return 0;
+  if (count == 0 || is_exempt(thread, is_crash_kind(kind) && request.object == 0)) return 0;
   std::optional<uint32_t> index;
   if (deviations.can_append_offer(kind, count)) {
     index = deviations.append_offer(kind, count);

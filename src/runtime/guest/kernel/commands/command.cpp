@@ -33,6 +33,14 @@ int32_t choose_process_id() {
   return kFirstId + (current_thread_id * kCommandCountPerThread + index) * kIdCountPerCommand;
 }
 
+// As in Linux, the clock is later than the times of files. The readings of other threads do not
+// move it, so that more schedules share a transcript.
+int64_t read_command_time_ns() {
+  constexpr uint64_t kReadingDurationNs = 1'000;
+  return static_cast<int64_t>(to_nanoseconds(read_file_time()) +
+                              ++get_kernel_thread().command_reading_count * kReadingDurationNs);
+}
+
 bool is_closed_on_exec(int descriptor) {
   const std::array<uint64_t, 6> arguments{static_cast<uint64_t>(descriptor), F_GETFD};
   return find_modelled_call(SYS_fcntl)->handler(arguments.data()) != 0;
@@ -99,8 +107,8 @@ void Command::start_shell(const char* text, std::optional<InheritedFile> replace
     copy_bytes(std::exchange(position, position + size), bytes, size);
   });
   fetch_request();
-  if (execute_requests(waits_for_shell, false)) return;
-  run_job = [](IoJob& job) { static_cast<Command&>(job).execute_requests(true, true); };
+  if (waits_for_shell && execute_requests(true)) return;
+  run_job = [](IoJob& job) { static_cast<Command&>(job).execute_requests(false); };
   may_block = true;
   start_io_job(*this);
 }
@@ -130,11 +138,9 @@ void Command::fetch_request() {
   }
 }
 
-bool Command::execute_requests(bool may_wait, bool waits_after_exit) {
+bool Command::execute_requests(bool ends_with_shell) {
   while (request_.kind != Request::Kind::kEnd) {
-    if (request_.kind == Request::Kind::kWait && !(status_ ? waits_after_exit : may_wait)) {
-      return false;
-    }
+    if (ends_with_shell && status_) return false;
     const int64_t result = execute_request();
     uint64_t output_size = result < 0 ? 0 : request_.output_size;
     if (request_.is_output_counted != 0) output_size = std::min<uint64_t>(output_size, result);
@@ -160,7 +166,7 @@ int64_t Command::execute_request() {
       files_.close_file(static_cast<int>(argument));
       return 0;
     case Request::Kind::kReadTime:
-      return static_cast<int64_t>(to_nanoseconds(read_file_time()));
+      return read_command_time_ns();
     case Request::Kind::kWait:
       return wait_for_files();
     case Request::Kind::kExit:

@@ -1,7 +1,7 @@
 // The guest's side of runtime_api/commands.h: it executes a command's requests in the kernel model.
 //
-// A command runs within the step that starts it, until it ends or blocks. If the caller does not
-// wait for it then, a worker thread of the kernel continues it.
+// A command runs within one step, until it ends or blocks. While the caller waits for it, that is
+// the caller's step. Otherwise a worker thread of the kernel runs it.
 #pragma once
 
 #include <optional>
@@ -27,9 +27,8 @@ class Command : private IoJob {
   // Returns the two ends of a new pipe. The command holds them until start_shell.
   std::array<OpenFile*, 2> create_pipe();
 
-  // Runs `sh -c text` with the descriptors that lack FD_CLOEXEC and are not in
-  // `closed_descriptors`. Returns when the command would block, but if `waits_for_shell`, not
-  // before the shell has ended.
+  // Runs `sh -c text` with the descriptors that lack FD_CLOEXEC, apart from `closed_descriptors`.
+  // Returns at once, or if `waits_for_shell`, when the shell has ended.
   void start_shell(const char* text, std::optional<InheritedFile> replacement,
                    std::span<const int> closed_descriptors, bool waits_for_shell);
 
@@ -41,8 +40,8 @@ class Command : private IoJob {
 
   char* add_message(uint64_t size);
   void fetch_request();
-  // Returns false if the command has not ended, and its pending request would block.
-  bool execute_requests(bool may_wait, bool waits_after_exit);
+  // Returns whether the command has ended, which it has unless `ends_with_shell`.
+  bool execute_requests(bool ends_with_shell);
   int64_t execute_request();
   int64_t call_handler(uint32_t number, const std::array<uint64_t, 6>& arguments);
   int64_t execute_call();

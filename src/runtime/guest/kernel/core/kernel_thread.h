@@ -78,6 +78,7 @@ struct KernelThread {
   int child_selector;  // While it waits for a child, the first argument of wait4.
   uint32_t used_port_count;
   uint32_t command_count;
+  uint32_t command_reading_count;
   uint32_t change_count;          // See create_change_id in faults/durability.h.
   bool is_interrupted;            // Its next step runs its signal handlers.
   bool is_before_call;            // See Interruption::kBeforeCall.

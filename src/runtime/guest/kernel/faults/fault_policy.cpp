@@ -70,7 +70,8 @@ Fault offer_enabled_fault(FaultPoint point, FaultSubject subject) {
 }
 
 std::optional<uint32_t> offer_fault_indexes(ChoiceKind kind, uint32_t count, uint64_t change_id) {
-  if (get_kernel_thread().command_files != nullptr) return std::nullopt;
+  // A command gets no fault, but the host must learn the step of its change.
+  if (get_kernel_thread().command_files != nullptr) count = 0;
   const auto reply = static_cast<uint32_t>(
       call_service(Service::kOfferFault, to_pointer(change_id), static_cast<Word>(kind), count));
   if (reply == 0) return std::nullopt;

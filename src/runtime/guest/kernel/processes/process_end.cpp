@@ -14,6 +14,7 @@ namespace {
 
 void release_thread_files(ThreadId thread) {
   KernelThread& state = get_kernel_thread(thread);
+  if (state.command_files != nullptr) refuse_feature("the end of a process that waits in `system`");
   state.is_waiting = false;
   const size_t count =
       std::min<size_t>(std::exchange(state.held_file_count, 0), state.held_files.size());

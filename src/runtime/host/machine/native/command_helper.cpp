@@ -15,19 +15,24 @@ namespace {
 
 using runtime_api::kCommandDescriptor;
 
+// With exclusive marks, these would stand for the accesses of monitored code.
+void mark_helper_access(uint64_t address, uint64_t size, uint8_t marks) {
+  if (monitor_marking != MonitorMarking::kExclusive) mark_guest_range(address, size, marks);
+}
+
 CommandMessage& load_message_header(CommandMessage* message) {
-  mark_guest_range(to_address(message), sizeof *message, kTouched | kInput);
+  mark_helper_access(to_address(message), sizeof *message, kTouched | kInput);
   return *message;
 }
 
 std::string load_message_bytes(CommandMessage* message) {
   const uint64_t size = load_message_header(message).size;
-  mark_guest_range(to_address(message->get_bytes()), size, kTouched | kInput);
+  mark_helper_access(to_address(message->get_bytes()), size, kTouched | kInput);
   return {message->get_bytes(), size};
 }
 
 void store_guest_bytes(void* destination, const void* source, size_t size) {
-  mark_guest_range(to_address(destination), size, kTouched | kWritten);
+  mark_helper_access(to_address(destination), size, kTouched | kWritten);
   std::memcpy(destination, source, size);
 }
 
