@@ -86,11 +86,11 @@ struct InputTree {
   void visit_fields(auto& visit) { visit(entries, undeclared_paths); }
 };
 
-// A fork site is a hash of the call stack of a fork.
+// A site is a hash of a child's death: the call stack of its fork, the signal, and the innermost
+// address of the program at the failure.
 struct DeathRules {
-  std::vector<uint64_t> expected_sites;  // A failure of their children ends only that process.
-  uint64_t hidden_site =
-      0;  // For a control schedule: its children's failures look like exit code 0.
+  std::vector<uint64_t> expected_sites;  // These failures end only the child.
+  uint64_t hidden_site = 0;              // For a control schedule: this one looks like exit code 0.
 
   bool operator==(const DeathRules&) const = default;
   void visit_fields(auto& visit) { visit(expected_sites, hidden_site); }
@@ -416,8 +416,7 @@ struct ScheduleResult {
   std::vector<ThreadId>
       step_processes;  // For each of `step_stacks`, the first thread of its process.
   std::vector<uint64_t> missing_watched_addresses;  // For Session::watched_addresses.
-  uint64_t failed_fork_site =
-      0;  // If the failure of a child has ended the schedule; see DeathRules.
+  uint64_t death_site = 0;  // If the failure of a child has ended the schedule; see DeathRules.
   // Only the executor sets it: the ControlSchedules::Verdict on a failed check of a recovery run.
   std::optional<uint8_t> recovery_timing_verdict;
 
@@ -425,7 +424,7 @@ struct ScheduleResult {
     visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks,
           step_calls, high_words, deviations, extended_step_count, restricted_loops, time_jumps,
           queried_name_mask, absent_paths, initial_state_hash, control_plan, control_fidelity,
-          fault_notes, crash_state, missing_watched_addresses, failed_fork_site, step_processes);
+          fault_notes, crash_state, missing_watched_addresses, death_site, step_processes);
   }
 };
 

@@ -76,7 +76,7 @@ class ProcessGroup(Process):
             self.waiters["lock_record"].clear()
 
     def list_enabled_threads(self):
-        pending = self.next_operations.items()
+        pending = sorted(self.next_operations.items())
         return [thread for thread, operation in pending if self.is_enabled(thread, *operation)]
 
     def execute_step(self, thread):
@@ -91,6 +91,18 @@ class ProcessGroup(Process):
         self.exit_statuses.setdefault(process, status)
         self.close_writer(process)
         self.unlock_record(process)
+
+    def kill_process(self, process):
+        """Its lowest thread has only an exit left, and the others end at once."""
+        threads = [t for t in self.next_operations if self.process_by_thread[t] == process]
+        for thread in threads:
+            del self.next_operations[thread]
+            for waiters in self.waiters.values():
+                waiters.discard(thread)
+        if threads:
+            generator = self._run_statements([("exit", KILLED_STATUS)], 0)
+            self.generators[min(threads)] = generator
+            self.next_operations[min(threads)] = next(generator)
 
     def fork_process(self, parent, function):
         child = self.thread_by_function[function] = len(self.generators)
@@ -112,7 +124,7 @@ class ProcessGroup(Process):
                 self.process_by_thread[len(self.generators)] = process
                 super().apply_visible_operation(value, operation, target)
             case "kill":
-                self.end_process(self.thread_by_function[target], KILLED_STATUS)
+                self.kill_process(self.thread_by_function[target])
             case "wait":
                 return self.exit_statuses[self.thread_by_function[target]]
             case "exit" | "exit_with_value":

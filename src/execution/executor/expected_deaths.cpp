@@ -22,8 +22,8 @@ bool has_failed(const runtime_api::ScheduleResult& result) {
 runtime_api::DeathRules find_expected_deaths(const RootRunner& run_root) {
   runtime_api::DeathRules candidates;
   runtime_api::ScheduleResult root = run_root(candidates);
-  while (root.failed_fork_site != 0 && candidates.expected_sites.size() < kMaxSiteCount) {
-    candidates.expected_sites.push_back(root.failed_fork_site);
+  while (root.death_site != 0 && candidates.expected_sites.size() < kMaxSiteCount) {
+    candidates.expected_sites.push_back(root.death_site);
     root = run_root(candidates);
   }
   // The root cannot be judged, so its refusal is the verdict.

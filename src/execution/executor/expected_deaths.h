@@ -1,6 +1,6 @@
 // Which children a test means to fail. A child's failure is a bug, unless the root schedule shows
 // that the test requires it: the root passes when the parent sees that death, and fails when the
-// parent sees exit code 0 instead. That holds for all children with the same fork site.
+// parent sees exit code 0 instead. That holds for all deaths with the same site.
 #pragma once
 
 #include <functional>

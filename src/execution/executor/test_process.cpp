@@ -383,7 +383,7 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_starts(
   }
   std::vector<runtime_api::ScheduleResult> results = run_on_fitting_snapshot(request);
   if (mode_ != runtime_api::Mode::kDebug &&
-      std::ranges::any_of(results, &runtime_api::ScheduleResult::failed_fork_site) &&
+      std::ranges::any_of(results, &runtime_api::ScheduleResult::death_site) &&
       update_death_rules()) {
     stop_process();
     results = run_on_fitting_snapshot(request);
@@ -428,7 +428,7 @@ bool TestProcess::update_death_rules() {
 void TestProcess::measure_root_length() {
   runtime_api::ScheduleResult root = run_separate_root(death_rules_);
   // The length is that of the root under the final rules, whichever schedule has run first.
-  if (root.failed_fork_site != 0 && update_death_rules())
+  if (root.death_site != 0 && update_death_rules())
     root = run_separate_root(*image_.get_death_rules());
   using enum ProgramImage::Length;
   image_.set_length((root.summary.approached_limits & kStepLimits) != 0 ? kLong : kShort);

@@ -78,9 +78,15 @@ enum class Service : uint8_t {
   // Gives the new process `value` a copy of the private memory. Its thread starts by returning
   // `value` from this request, which returns 0 to the parent.
   kCopyProcess,
-  kClassifyChild,    // Returns the ChildFailure of the process `value`, which this call forks.
+  kNoteForkSite,     // This call forks the process `value`.
+  kClassifyFailure,  // Returns the ChildFailure if this call ends the process `value` by the signal
+                     // `operand`.
+  // Ends the threads of the process `value` at once, apart from the lowest, which it returns. That
+  // one's next step is an exit with the code `operand`, and runs heddle_failure_entry.
+  kStopProcess,
   kFindInheritance,  // Returns the Inheritance of the `value` bytes at `object`.
-  // Ends the threads of the process `value`, apart from the caller, which acquires their clocks.
+  // Ends the other threads of the caller's process, which is `value`. The caller acquires their
+  // clocks.
   kEndProcess,
   kLeaveProcess,  // Ends the caller, whose process has ended.
   // The thread numbers of the process `value`, which has ended, are free for other children.
@@ -207,6 +213,11 @@ inline bool is_plain_store(const RequestHeader& header) {
 // sleeps until a signal arrives, with the `object`, `value` and `operand` of a Service::kHang.
 inline bool is_signal_poll(const Request& request) {
   return request.header.operation == OperationKind::kSleep && request.object != 0;
+}
+
+// A child's thread in an infinite loop waits to be killed. It cannot run a handler.
+inline bool is_endless_loop(const Request& request) {
+  return is_signal_poll(request) && request.operand == 0;
 }
 
 struct SystemCall {

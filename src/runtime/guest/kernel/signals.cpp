@@ -65,9 +65,9 @@ void apply_default_action(int signal, ProcessId process, bool is_from_other_proc
   const bool is_failure = (to_mask(signal) & kFailureSignals) != 0 || signal == SIGALRM;
   // The death of a child is no bug if the test has asked for it.
   if (process != 0 && (is_from_other_process || !(is_failure || signal == SIGPIPE)))
-    return terminate_process(process, signal);
-  if (get_kernel_process(process).failure != ChildFailure::kBug)
-    return end_failed_process(process, signal);
+    return kill_process(process, signal);
+  if (const ChildFailure failure = classify_failure(process, signal); failure != ChildFailure::kBug)
+    return kill_process(process, failure == ChildFailure::kHidden ? 0 : signal);
   if (is_failure) end_schedule(Service::kCrash, nullptr, signal, signal == SIGALRM ? process : 0);
   // The host needs the number, because this signal stands for a failed check of a write.
   if (signal == SIGPIPE) end_schedule(Service::kCrash, "terminated by signal 13 (SIGPIPE)", signal);
@@ -132,6 +132,7 @@ SignalSource describe_sender(ProcessId receiver, int code) {
 void post_signal(ThreadId thread, int signal, const SignalSource& source = {}) {
   KernelThread& target = get_kernel_thread(thread);
   const bool is_blocked = (get_kernel_thread(thread).blocked_signals & to_mask(signal)) != 0;
+  if (get_kernel_process(target.process).state != KernelProcess::State::kRunning) return;
   if (!is_blocked && is_ignored(signal, target.process)) return;
   if (!is_blocked && get_action(signal, target.process)[0] == 0)
     return apply_default_action(signal, target.process, source.process_id != 0);

@@ -1,8 +1,9 @@
 // The rest of the sanitizer interface, and the annotations that libraries call when they detect
 // ThreadSanitizer.
 
+#include <csignal>
 #include "runtime/guest/host_calls.h"
-#include "runtime/guest/kernel/core/kernel_process.h"
+#include "runtime/guest/kernel/processes/processes.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 
 namespace heddle::runtime {
@@ -107,7 +108,7 @@ HEDDLE_EXPORT void __tsan_vptr_update(void** table_pointer, void* new_table) {
 HEDDLE_WRAPPER(void, __assert_fail, const char* expression, const char* file, unsigned line,
                const char* function) {
   // A death test may match the message.
-  if (get_kernel_process().failure != ChildFailure::kBug)
+  if (classify_failure(get_current_process(), SIGABRT) != ChildFailure::kBug)
     HEDDLE_LIBC(__assert_fail)(expression, file, line, function);
   end_schedule(Service::kAssertion, expression, to_address(file), line);
 }

@@ -11,7 +11,8 @@ size_t get_once_slot(const void* state) { return to_address(state) / kStateSize 
 // Returns whether the caller must run the initializer. kOnceDone is final, so reading it is no
 // step. Reading it again is not even a request, which would end the segment: libstdc++ does that
 // for each floating-point number that it formats, and libgcc for each exception.
-bool enter_once(const void* state) {
+// If `restarts_in_child`, an initializer that another thread was running at a fork runs again.
+bool enter_once(const void* state, bool restarts_in_child = false) {
   const uint32_t value = *static_cast<const uint32_t*>(state);
   const bool is_done = value == kOnceDone || value == kOnceDoneWithoutFlag;
   AcquiredOnce& acquired = get_guest_thread().acquired_onces[get_once_slot(state)];
@@ -23,7 +24,7 @@ bool enter_once(const void* state) {
   const RequestHeader header{.operation = OperationKind::kOnceEnter,
                              .size = kStateSize,
                              .is_silent = is_done || is_in_system_library(to_address(state))};
-  if (heddle_call_host(header, to_address(state), 0, 0) != 0) return true;
+  if (heddle_call_host(header, to_address(state), restarts_in_child ? 1 : 0, 0) != 0) return true;
   acquired = {state, completion_count};
   return false;
 }
@@ -53,7 +54,7 @@ HEDDLE_EXPORT int pthread_once(pthread_once_t* state, void (*initializer)()) {
       initializer();
       *state = kOnceDone;
     }
-  } else if (enter_once(state)) {
+  } else if (enter_once(state, true)) {
     OnceGuard guard{state};
     initializer();
     guard.new_state = kOnceDone;

@@ -69,6 +69,11 @@ void Detector::add_segment(const Accessor& accessor, std::span<const PageAccess>
                            const SegmentAccesses* memoized_accesses,
                            std::span<const WatchedAccess> watched_accesses) {
   for (const WatchedAccess& access : watched_accesses) report_access(accessor, access);
+  if (memoized_accesses != nullptr && processes_.get_fork_count() != 0 &&
+      !processes_.is_child_selected()) [[unlikely]] {
+    memoized_accesses->for_each_access(
+        [&](const PageAccess& access) { filter_foreign_access(access); });
+  }
   // The summaries of a memoized segment have real addresses.
   if (memoized_accesses != nullptr && processes_.is_child_selected()) [[unlikely]] {
     expanded_accesses_.clear();
@@ -130,7 +135,10 @@ void Detector::report_access(const Accessor& accessor, const WatchedAccess& watc
   const std::optional<FrameMarks::Mark> mark = frame_marks_.find_first_mark(access.range, watched_);
   const bool is_marked = mark && (owner ? is_dead_address(*owner, mark->address)
                                         : frame_marks_.is_in_stack(*mark, access.stack_index));
-  if (is_marked && mark->is_red_zone) {
+  if (processes_.get_fork_count() != 0 && is_read_or_write(access.kind) &&
+      is_foreign_heap(address)) {
+    reporter_.add_foreign_access(access);
+  } else if (is_marked && mark->is_red_zone) {
     reporter_.add_frame_overflow(access, mark->address);
   } else if (owner ? is_dead_address(*owner, address) : is_marked || is_after_return) {
     reporter_.add_use_after_return(access, owner.value_or(accessor.thread));
@@ -142,7 +150,7 @@ void Detector::report_access(const Accessor& accessor, const WatchedAccess& watc
 void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, AddressRange range,
                                  const Context& context) {
   const ThreadId thread = accessor.thread;
-  if (WordAccess::can_represent(range) && monitor_ == nullptr && !processes_.is_child_selected())
+  if (WordAccess::can_represent(range) && monitor_ == nullptr && processes_.get_fork_count() == 0)
       [[likely]] {
     const WordAccess word_access(kind, range);
     memory_.note_checked_word(word_access);
@@ -310,6 +318,9 @@ void Detector::filter_accesses(const Accessor& accessor, std::span<const PageAcc
   if (!memory_.is_predicted())
     filter_.add_accesses(accessor, canonical_pages_.convert_accesses(accesses));
   filter_stack_accesses(accessor.thread, accesses);
+  if (processes_.get_fork_count() != 0) [[unlikely]] {
+    for (const PageAccess& access : accesses) filter_foreign_access(access);
+  }
   if (!filter_.get_suspects().empty()) collect_suspects();
 }
 
@@ -342,6 +353,20 @@ void Detector::filter_memoized_stack_accesses(ThreadId thread, const SegmentAcce
       filter_.get_suspects().size() == suspect_count) {
     accesses.passed_frames = area.frames;
   }
+}
+
+bool Detector::is_foreign_heap(uint64_t address) const {
+  return std::ranges::any_of(
+      std::array{kHeaps, kLibcHeaps, kHugePageHeaps}, [&](const ThreadRegion& region) {
+        return region.get_range().contains(address) &&
+               !processes_.get_selected_threads().contains(region.get_slot_index(address)) &&
+               !processes_.is_inherited(address);
+      });
+}
+
+void Detector::filter_foreign_access(const PageAccess& access) {
+  if (is_read_or_write(access.kind) && is_foreign_heap(access.page * kPageSize))
+    filter_.get_suspects().push_back({access.get_pages(), get_granules(access.bytes)});
 }
 
 void Detector::collect_suspects() {

@@ -198,6 +198,13 @@ void RaceReporter::add_use_after_return(const Access& access, ThreadId owner) {
   report_lifetime_error(make_word_access(access), access.range.begin, owner, " after");
 }
 
+void RaceReporter::add_foreign_access(const Access& access) {
+  if (!is_new_finding(access.stack_index, UINT32_MAX)) return;
+  findings_.push_back({.kind = Outcome::kBufferOverflow,
+                       .message = "access to a heap block of another process",
+                       .sites = {describe_access(make_word_access(access), access.range.begin)}});
+}
+
 void RaceReporter::add_frame_overflow(const Access& access, uint64_t address) {
   if (!is_new_finding(access.stack_index, UINT32_MAX)) return;
   findings_.push_back({.kind = Outcome::kBufferOverflow,

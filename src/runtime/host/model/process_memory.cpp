@@ -62,41 +62,23 @@ void ProcessMemory::copy_process(ProcessId child, ThreadId area) {
   memory.restore_protections(processes_.get_selected(), child);
 }
 
-void ProcessMemory::end_process(ProcessId process) {
+void ProcessMemory::end_selected_process() {
+  const ProcessId process = processes_.get_selected();
   processes_.end_process(process);
   SwitchableMemory& memory = machine_.get_switchable_memory();
   memory.lift_protections();
-  publish_own_pages(process);
-  memory.restore_protections(processes_.get_selected(), processes_.get_selected());
-  undo_log_.modify(versions_[process]) = {};
-  end_tracking_if_alone();
-}
-
-// Another process may get the stacks and heaps of `process`, which has ended. So each that has not
-// inherited them gets their last version.
-void ProcessMemory::publish_own_pages(ProcessId process) {
-  SwitchableMemory& memory = machine_.get_switchable_memory();
+  // Another process may get its stacks and heaps. So each that has not inherited them gets their
+  // last version.
   for (ProcessId other : processes_.get_running_processes()) {
-    auto destination = versions_[other].begin();
-    for (const auto& [page, saved_bytes] : versions_[process]) {
-      uint8_t* const other_bytes = (*destination).bytes;
-      ++destination;
+    for (const auto& [page, bytes] : versions_[other]) {
       const uint64_t address = page->page * kPageSize;
-      if (!is_in_thread_slots(processes_.get_threads(process), address) ||
-          processes_.is_inherited(other, address))
-        continue;
-      if (other == processes_.get_selected()) {
-        const uint8_t* bytes = memory.read_page(page->page);
-        memory.write_lines(page->page, saved_bytes,
-                           find_different_lines(bytes, saved_bytes, page->written_lines));
-      } else {
-        store_lines(
-            other_bytes,
-            process == processes_.get_selected() ? memory.read_page(page->page) : saved_bytes,
-            page->written_lines);
-      }
+      if (is_in_thread_slots(processes_.get_threads(process), address) &&
+          !processes_.is_inherited(other, address))
+        store_lines(bytes, memory.read_page(page->page), page->written_lines);
     }
   }
+  memory.restore_protections(process, process);
+  undo_log_.modify(versions_[process]) = {};
 }
 
 Inheritance ProcessMemory::find_inheritance(AddressRange range) const {

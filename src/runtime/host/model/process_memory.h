@@ -52,7 +52,7 @@ class ProcessMemory {
   void add_inherited_range(AddressRange range, bool is_shared);
   // Starts the process `child`, as in ProcessTable, with a copy of the selected one's memory.
   void copy_process(ProcessId child, ThreadId area);
-  void end_process(ProcessId process);
+  void end_selected_process();
 
   // Puts the memory of `process` at the guest's addresses, unless it has ended.
   void select_process(ProcessId process) {
@@ -105,7 +105,7 @@ class ProcessMemory {
   void add_version(ProcessId process, const SwitchedPage& page, const uint8_t* bytes);
   // Copies `lines` of the page `bytes` to a version that is not selected.
   void store_lines(uint8_t* version, const uint8_t* bytes, uint64_t lines);
-  void publish_own_pages(ProcessId process);
+
   void switch_pages(ProcessId next);
   void end_tracking_if_alone();
 

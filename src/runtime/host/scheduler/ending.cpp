@@ -56,6 +56,9 @@ std::vector<FindingSite> list_waiting_threads(const Scheduler& scheduler) {
       const uint32_t owner = LockState::decode(state).owner;
       site.description +=
           owner != 0 ? ", held by thread " + std::to_string(owner - 1) : ", held by readers";
+      if (owner != 0 && owner <= sync.thread_count &&
+          !sync.processes.get_running_processes().contains(sync.processes.get_process(owner - 1)))
+        site.description += " of a process that has ended";
     }
     sites.push_back(std::move(site));
   }
@@ -338,7 +341,7 @@ void describe_ending(Scheduler& scheduler, runtime_api::ScheduleResult& result) 
   };
   if (scheduler.get_ending() == Ending::kRequest) {
     describe_final_request(scheduler, result);
-    result.failed_fork_site = scheduler.find_failed_fork_site();
+    result.death_site = scheduler.find_death_site();
     // A watchdog's signal is located where the program waits.
     const SyncState& sync = scheduler.get_sync_state();
     if (scheduler.get_progress().previous_thread == sync.timer_thread && !result.findings.empty() &&

@@ -92,7 +92,7 @@ class Scheduler {
   const ThrowSites& get_throw_sites() const { return services_.get_throw_sites(); }
   const AbsentPaths& get_absent_paths() const { return services_.get_absent_paths(); }
   const FaultOffers& get_faults() const { return services_.get_faults(); }
-  uint64_t find_failed_fork_site() const { return services_.find_failed_fork_site(); }
+  uint64_t find_death_site() const { return services_.find_death_site(); }
   uint32_t get_switch_step_limit() const { return state_.switch_step_limit; }
   bool has_ended() const { return state_.ending.has_value(); }
   Ending get_ending() const { return *state_.ending; }

@@ -38,7 +38,9 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
       return std::nullopt;
     case Service::kInheritPages:
     case Service::kCopyProcess:
-    case Service::kClassifyChild:
+    case Service::kNoteForkSite:
+    case Service::kClassifyFailure:
+    case Service::kStopProcess:
     case Service::kFindInheritance:
     case Service::kEndProcess:
     case Service::kRecycleProcess:

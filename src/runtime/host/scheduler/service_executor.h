@@ -22,8 +22,8 @@ class ServiceExecutor {
   const ThrowSites& get_throw_sites() const { return throw_sites_; }
   const AbsentPaths& get_absent_paths() const { return absent_paths_; }
   const FaultOffers& get_faults() const { return faults_; }
-  // Returns ScheduleResult::failed_fork_site, if a request has ended the schedule.
-  uint64_t find_failed_fork_site() const;
+  // Returns ScheduleResult::death_site, if a request has ended the schedule.
+  uint64_t find_death_site() const;
 
  private:
   // In service_executor_signals.cpp.
@@ -37,7 +37,12 @@ class ServiceExecutor {
   // In service_executor_processes.cpp.
   Word execute_process_service(ThreadId thread);
   void copy_process(ThreadId parent, ProcessId child);
-  ChildFailure classify_child(ThreadId parent, ProcessId child);
+  void note_fork_site(ProcessId child);
+  // For a death of `process` by `signal` at the running thread's position.
+  uint64_t compute_death_site(ProcessId process, int signal) const;
+  ChildFailure classify_failure(ProcessId process, int signal) const;
+  ThreadId stop_process(ThreadId killer, ProcessId process, int exit_code);
+  void end_other_threads(ThreadId thread, ProcessId process);
   void end_process(ThreadId thread, ProcessId process);
   void cancel_request(ThreadId thread);
   void end_thread(ThreadId thread);
@@ -51,7 +56,7 @@ class ServiceExecutor {
   AbsentPaths absent_paths_{state_.undo_log};
   FaultOffers faults_{state_};
   std::array<uint64_t, kMaxThreadCount> fork_sites_{};  // By process.
-  ThreadSet expected_deaths_;                           // A set of processes.
+  ThreadSet framework_children_;
 };
 
 }  // namespace heddle::runtime

@@ -1,14 +1,34 @@
 // The start and the end of processes and their threads.
 
 #include <csignal>
+#include "runtime/guest/state.h"
 #include "runtime/host/scheduler/service_executor.h"
 #include "runtime/host/support/framework_code.h"
+#include "runtime/host/support/unwinder.h"
 
 namespace heddle::runtime {
 
 namespace {
 
 const runtime_api::DeathRules* death_rules = nullptr;
+
+// glibc aborts after a failed assertion, and at most errors that have no signal here.
+int get_failure_signal(const Request& request) {
+  return request.header.service == Service::kCrash && request.value != 0
+             ? static_cast<int>(request.value)
+             : SIGABRT;
+}
+
+const runtime_api::Stack& get_running_stack(ScheduleState& state) {
+  return state.call_stacks.get_stack(
+      state.intern_call_stack(state.threads[state.get_running_thread()].context));
+}
+
+// The thread may have overflowed its stack, and that of the process's number is unused.
+void redirect_to_process_end(Context& context, ProcessId process) {
+  context.rsp = get_stack_range(process).end;
+  context.rip = to_address(heddle_failure_entry);
+}
 
 }  // namespace
 
@@ -27,8 +47,13 @@ Word ServiceExecutor::execute_process_service(ThreadId thread) {
     case Service::kCopyProcess:
       copy_process(thread, process);
       return 0;
-    case Service::kClassifyChild:
-      return static_cast<Word>(classify_child(thread, process));
+    case Service::kNoteForkSite:
+      note_fork_site(process);
+      return 0;
+    case Service::kClassifyFailure:
+      return static_cast<Word>(classify_failure(process, static_cast<int>(request.operand)));
+    case Service::kStopProcess:
+      return stop_process(thread, process, static_cast<int>(request.operand));
     case Service::kFindInheritance:
       return static_cast<Word>(state_.process_memory.find_inheritance(range));
     case Service::kRecycleProcess:
@@ -49,44 +74,81 @@ void ServiceExecutor::copy_process(ThreadId parent, ProcessId child) {
   if (state_.is_detecting) state_.detector.copy_process(child);
 }
 
-ChildFailure ServiceExecutor::classify_child(ThreadId parent, ProcessId child) {
-  const runtime_api::Stack& stack =
-      state_.call_stacks.get_stack(state_.intern_call_stack(state_.threads[parent].context));
-  const uint64_t site = state_.undo_log.modify(fork_sites_[child]) =
-      hash_bytes(stack.data(), std::span(stack).size_bytes()) | 1;
-  const bool is_expected =
-      is_called_by_framework(stack) || std::ranges::count(death_rules->expected_sites, site) != 0;
-  state_.undo_log.set_membership(expected_deaths_, child, is_expected);
-  if (!is_expected) return ChildFailure::kBug;
-  return site == death_rules->hidden_site ? ChildFailure::kHidden : ChildFailure::kExpected;
+void ServiceExecutor::note_fork_site(ProcessId child) {
+  const runtime_api::Stack& stack = get_running_stack(state_);
+  state_.undo_log.modify(fork_sites_[child]) =
+      hash_bytes(stack.data(), std::span(stack).size_bytes());
+  state_.undo_log.set_membership(framework_children_, child, is_called_by_framework(stack));
 }
 
-uint64_t ServiceExecutor::find_failed_fork_site() const {
+uint64_t ServiceExecutor::compute_death_site(ProcessId process, int signal) const {
+  const runtime_api::Stack& stack = get_running_stack(state_);
+  const auto frame = std::ranges::find_if(stack, [](uint64_t address) {
+    return !is_runtime_code(address) && !is_in_system_library(address);
+  });
+  return hash_words(std::array<uint64_t, 3>{fork_sites_[process], static_cast<uint64_t>(signal),
+                                            frame != stack.end() ? *frame : 0}) |
+         1;
+}
+
+ChildFailure ServiceExecutor::classify_failure(ProcessId process, int signal) const {
+  if (process == 0) return ChildFailure::kBug;
+  if (framework_children_.contains(process)) return ChildFailure::kExpected;
+  const uint64_t site = compute_death_site(process, signal);
+  if (site == death_rules->hidden_site) return ChildFailure::kHidden;
+  return std::ranges::count(death_rules->expected_sites, site) != 0 ? ChildFailure::kExpected
+                                                                    : ChildFailure::kBug;
+}
+
+uint64_t ServiceExecutor::find_death_site() const {
   const ThreadId thread = state_.get_running_thread();
   const Request& request = state_.threads[thread].request;
-  const Service service = request.header.service;
-  if (service != Service::kAssertion && service != Service::kCrash) return 0;
-  const bool is_alarm = service == Service::kCrash && request.value == SIGALRM;
-  const ProcessId process =
-      is_alarm ? static_cast<ProcessId>(request.operand) : state_.processes.get_process(thread);
-  return expected_deaths_.contains(process) ? 0 : fork_sites_[process];
+  if (request.header.service != Service::kAssertion && request.header.service != Service::kCrash)
+    return 0;
+  const int signal = get_failure_signal(request);
+  const ProcessId process = signal == SIGALRM ? static_cast<ProcessId>(request.operand)
+                                              : state_.processes.get_process(thread);
+  return process != 0 && classify_failure(process, signal) == ChildFailure::kBug
+             ? compute_death_site(process, signal)
+             : 0;
 }
 
-void ServiceExecutor::end_process(ThreadId thread, ProcessId process) {
+void ServiceExecutor::end_other_threads(ThreadId thread, ProcessId process) {
   SyncState& sync = state_.sync;
   for (ThreadId other : state_.processes.get_threads(process)) {
-    if (other == thread) continue;
-    if (sync.unfinished_threads.contains(other)) {
+    if (other != thread && sync.unfinished_threads.contains(other)) {
       sync.happens_before.release_clock(other, sync.get_object(other).clock);
       cancel_request(other);
       end_thread(other);
     }
-    sync.acquire_clock(thread, sync.get_object(other).clock);
   }
+}
+
+ThreadId ServiceExecutor::stop_process(ThreadId killer, ProcessId process, int exit_code) {
+  SyncState& sync = state_.sync;
+  const ThreadId thread =
+      (state_.processes.get_threads(process) & sync.unfinished_threads).find_first();
+  end_other_threads(thread, process);
+  cancel_request(thread);
+  SuspendedThread& suspended = state_.threads[thread];
+  suspended.request = {.header = {.operation = OperationKind::kProcessExit},
+                       .value = static_cast<Word>(exit_code),
+                       .operand = kDeferredExit};
+  suspended.object = &sync.get_object(0);
+  redirect_to_process_end(suspended.context, process);
+  sync.happens_before.release_clock(killer, sync.get_object(thread).clock);
+  return thread;
+}
+
+void ServiceExecutor::end_process(ThreadId thread, ProcessId process) {
+  SyncState& sync = state_.sync;
+  end_other_threads(thread, process);
+  for (ThreadId other : state_.processes.get_threads(process))
+    sync.acquire_clock(thread, sync.get_object(other).clock);
   // A thread that gets one of these numbers reuses memory that all of them may have accessed.
   for (ThreadId other : state_.processes.get_threads(process))
     sync.happens_before.release_clock(thread, sync.get_object(other).clock);
-  state_.process_memory.end_process(process);
+  state_.process_memory.end_selected_process();
 
   // A thread that fails after a signal or futex wake leaves the choice of the waiters pending.
   if (sync.pending_wakeup.count == 0) return;
@@ -120,14 +182,14 @@ std::optional<Word> ServiceExecutor::handle_failure(ThreadId thread) {
   const bool is_outdated =
       request.value == SIGSEGV &&
       state_.sync.machine.get_protection(request.operand / kPageSize) == PageProtection::kOutdated;
-  if (!expected_deaths_.contains(process) || is_outdated) {
+  const int signal = get_failure_signal(request);
+  const ChildFailure failure = classify_failure(process, signal);
+  if (failure == ChildFailure::kBug || is_outdated) {
     state_.ending = Ending::kRequest;
     return std::nullopt;
   }
-  // The thread may have overflowed its stack, and that of the process's number is unused.
-  suspended.context.rsp = get_stack_range(process).end;
-  suspended.context.rip = to_address(heddle_failure_entry);
-  return request.header.service == Service::kCrash && request.value != 0 ? request.value : SIGABRT;
+  redirect_to_process_end(suspended.context, process);
+  return failure == ChildFailure::kHidden ? 0 : signal;
 }
 
 }  // namespace heddle::runtime

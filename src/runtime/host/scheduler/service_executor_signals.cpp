@@ -8,6 +8,7 @@ Interruption ServiceExecutor::interrupt_thread(ThreadId thread, uint64_t request
                                                uint64_t entry_address) {
   Request request = state_.threads[thread].request;
   const RequestHeader& header = request.header;
+  if (is_endless_loop(request)) return Interruption::kNone;
   // The guest checks for signals itself after these two.
   if (header.operation == OperationKind::kThreadStart ||
       (header.operation == OperationKind::kFileOperation && header.wait_mode != WaitMode::kTry)) {

@@ -65,7 +65,7 @@ bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
     restore_displaced_value(state_.sync);
     if (header.service != Service::kNone) {
       const std::optional<Word> result = services_.execute_service(thread);
-      if (!result) return false;
+      if (!result) return header.service == Service::kHang && suspend_endless_child(thread);
       reply = *result;
       if (++service_count >= state_.limits.get_max_service_count() / kServiceLoopDivisor) {
         check_service_loop(thread, service_count, has_shared_write);
@@ -88,6 +88,26 @@ bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
     reply = execute_silent_operation(thread);
   }
   return false;
+}
+
+// `thread` has ended the schedule with a Service::kHang. If it is a child's and its loop is known
+// to be infinite, the schedule goes on instead, since another process may kill it. Returns whether
+// it does.
+bool ThreadRunner::suspend_endless_child(ThreadId thread) {
+  SuspendedThread& suspended = state_.threads[thread];
+  if (!state_.processes.is_child_selected() || suspended.request.operand != runtime_api::kNoLimit)
+    return false;
+  // The memory of an unfinished segment is not memoized.
+  if (state_.undo_log.is_logging()) {
+    suspended.request = {{.service = Service::kNeedsReplay},
+                         to_address("an infinite loop in a child")};
+    return false;
+  }
+  state_.ending.reset();
+  suspended.request.header = {.operation = OperationKind::kSleep};
+  suspended.object = &state_.sync.get_object(0);
+  arrival_hash_ = hash_arrival(suspended.context, suspended.request);
+  return true;
 }
 
 // Runs the hook below the suspended thread's stack frames. It is code of the kernel model, which

@@ -26,6 +26,7 @@ class ThreadRunner {
     return operations_.execute_operation(thread, nullptr);
   }
   [[gnu::noinline]] bool run_step_hook(ThreadId thread);
+  bool suspend_endless_child(ThreadId thread);
   [[gnu::noinline]] const SegmentResult& join_parts(ThreadId thread,
                                                     const SegmentResult& first_part);
   [[gnu::noinline]] void check_service_loop(ThreadId thread, uint64_t service_count,

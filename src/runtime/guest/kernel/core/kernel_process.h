@@ -25,20 +25,26 @@ struct SignalSource {
 struct DescriptorTable;
 
 struct alignas(kPageSize) KernelProcess {
-  enum class State : uint8_t { kRunning, kZombie, kReaped };
+  // A killed process runs no more code of the program, but has its resources until its exit step.
+  enum class State : uint8_t { kRunning, kKilled, kZombie, kReaped };
+
+  bool has_ended() const { return state >= State::kZombie; }
 
   State state;
-  bool is_orphan;  // Its parent has ended.
-  ChildFailure failure;
+  bool is_orphan;        // Its parent has ended.
+  ThreadId exit_thread;  // While it is killed.
   bool has_executed;
   uint8_t parent_death_signal;
+  bool may_be_exiting;  // See offer_incomplete_exit.
+  timespec end_time;
   int wait_status;  // Once it has ended.
   ProcessId parent;
 
   ProcessId group;
   ProcessId session;
   uint32_t fork_count;
-  uint32_t sibling_index;  // The parent's fork_count when it has forked this one.
+  uint32_t sibling_index;    // The parent's fork_count when it has forked this one.
+  uint32_t recycling_index;  // See recycle_ended_processes. In process 0, the last one assigned.
   int next_timer_id;
   uint32_t membarrier_commands;             // Those for which it has registered.
   int spawn_error;                          // Why posix_spawn could not execute the file.

@@ -64,13 +64,13 @@ DescriptorTable& get_table(ProcessId process = get_current_process()) {
 bool is_in_table(int descriptor) { return descriptor >= 0 && descriptor < kMaxDescriptorCount; }
 
 // `descriptor` must be in the table.
-void clear_entry(int descriptor, ProcessId process = get_current_process()) {
-  DescriptorTable& descriptors = get_table(process);
+void clear_entry(int descriptor) {
+  DescriptorTable& descriptors = get_table();
   OpenFile* file = descriptors.files[descriptor];
   if (file == nullptr) return;
   descriptors.files[descriptor] = nullptr;
   descriptors.flags[descriptor] = {};
-  if (file->kind != FileKind::kPath) remove_locks(*file->inode, {.process = process});
+  if (file->kind != FileKind::kPath) remove_locks(*file->inode, {.process = get_current_process()});
   if (file->reference_count > 1) file->duplicate_clock.release();
   file->drop_reference();
 }
@@ -323,8 +323,13 @@ DescriptorTable* copy_descriptors() {
   return copy;
 }
 
-void close_all_descriptors(ProcessId process) {
-  get_table(process).for_each_descriptor([&](int descriptor) { clear_entry(descriptor, process); });
+bool close_all_descriptors() {
+  bool has_scheduled_descriptor = false;
+  get_table().for_each_descriptor([&](int descriptor) {
+    has_scheduled_descriptor |= !get_table().flags[descriptor].is_unscheduled;
+    clear_entry(descriptor);
+  });
+  return has_scheduled_descriptor;
 }
 
 void close_descriptors_on_exec() {

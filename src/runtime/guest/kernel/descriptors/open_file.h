@@ -113,8 +113,8 @@ int install_file(OpenFile* file, int flags, bool is_scheduled = true);
 int close_descriptor(int descriptor);
 // Returns a copy of the current process's table for a child.
 DescriptorTable* copy_descriptors();
-// For the end of `process`.
-void close_all_descriptors(ProcessId process);
+// For the end of the current process. Returns whether calls on one of them were steps.
+bool close_all_descriptors();
 // Closes those of the current process that have FD_CLOEXEC.
 void close_descriptors_on_exec();
 // For the host, before the program starts.

@@ -21,10 +21,10 @@ struct FileMapping {
   AddressRange get_addresses() const { return {address, address + offsets.size()}; }
   bool can_change_file() const { return is_shared && protection == PageProtection::kReadWrite; }
 
-  // Returns null if `process` does not have the mapping.
-  MappingUser* find_user(ProcessId process = get_current_process()) const {
+  // Returns null if the current process does not have the mapping.
+  MappingUser* find_user() const {
     MappingUser* user = users;
-    while (user != nullptr && user->process != process) user = user->next;
+    while (user != nullptr && user->process != get_current_process()) user = user->next;
     return user;
   }
   bool has_other_process() const { return users->next != nullptr || find_user() == nullptr; }
@@ -58,8 +58,8 @@ struct FileMapping {
 FileMapping* find_mapping(AddressRange addresses);
 // Gives `child` the mappings of the current process.
 void inherit_mappings(ProcessId child);
-// For the end of `process`.
-void release_mappings(ProcessId process);
+// Unmaps those of the current process.
+void release_mappings();
 
 // Calls visit(FileMapping&) for the mappings of all processes. It may remove its argument.
 void for_each_mapping(auto visit) {

@@ -172,25 +172,21 @@ void free_pages(const FileMapping& mapping) {
 }
 
 // The pages stay until the last process has unmapped them.
-void unmap_in_process(FileMapping& mapping, ProcessId process) {
-  MappingUser* user = mapping.find_user(process);
-  if (user == nullptr) return;
+int64_t unmap_file(FileMapping& mapping) {
+  MappingUser* user = mapping.find_user();
+  if (user == nullptr) return 0;
   if (mapping.users->next != nullptr) {
     if (mapping.can_change_file())
       publish_content_change(
           mapping.get_inode(),
           {.properties = kMappedStoreProperty, .old_size = mapping.get_inode().content.get_size()});
     mapping.remove_user(*user);
-    return mapping.unmapping_clock.release();
+    mapping.unmapping_clock.release();
+    return 0;
   }
   mapping.unmapping_clock.acquire();
   detach_mapping(mapping);
-  // A child may have a version of a copy, and the caller may be another process.
-  if (!mapping.is_copy || process == get_current_process()) free_pages(mapping);
-}
-
-int64_t unmap_file(FileMapping& mapping) {
-  unmap_in_process(mapping, get_current_process());
+  free_pages(mapping);
   return 0;
 }
 
@@ -524,8 +520,6 @@ void inherit_mappings(ProcessId child) {
   });
 }
 
-void release_mappings(ProcessId process) {
-  for_each_mapping([&](FileMapping& mapping) { unmap_in_process(mapping, process); });
-}
+void release_mappings() { for_each_mapping(unmap_file); }
 
 }  // namespace heddle::runtime

@@ -8,6 +8,7 @@
 
 #include <climits>
 
+#include <sys/sysmacros.h>
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/descriptors/open_file.h"
 #include "runtime/guest/kernel/files/file_mappings.h"
@@ -31,6 +32,13 @@ uint64_t count_allocated_bytes(Inode& inode) {
                   std::min(known_size + unexamined_size, inode.content.get_page_aligned_size()));
 }
 
+// The daemon function of glibc checks that of /dev/null.
+dev_t get_device_number(Device device) {
+  constexpr std::array<unsigned, 4> kMinorNumbers{3, 5, 7, 9};  // From Device::kNull on.
+  const size_t index = static_cast<size_t>(device) - 1;
+  return index < kMinorNumbers.size() ? makedev(1, kMinorNumbers[index]) : 0;
+}
+
 int read_status(int base, const char* path, int flags, struct stat& status) {
   if ((flags & ~(kLookupFlags | AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE)) != 0) return -EINVAL;
   Inode* inode = nullptr;
@@ -40,6 +48,7 @@ int read_status(int base, const char* path, int flags, struct stat& status) {
   status.st_dev = kDeviceNumber;
   status.st_ino = inode->get_number();
   status.st_mode = inode->mode;
+  status.st_rdev = get_device_number(inode->device);
   status.st_nlink = inode->link_count;
   if (inode->is_directory()) {
     if (inode->link_count != 0) status.st_nlink = 2 + inode->subdirectory_count;
@@ -79,6 +88,8 @@ int get_extended_status(int base, const char* path, int flags, uint32_t /*mask*/
   extended.stx_nlink = status.st_nlink;
   extended.stx_uid = extended.stx_gid = kVirtualUserId;
   extended.stx_mode = status.st_mode;
+  extended.stx_rdev_major = major(status.st_rdev);
+  extended.stx_rdev_minor = minor(status.st_rdev);
   extended.stx_ino = status.st_ino;
   extended.stx_size = status.st_size;
   extended.stx_blocks = status.st_blocks;

@@ -101,7 +101,7 @@ void reset_kernel_state() {
   get_kernel_thread().alternate_stack = {};
   get_kernel_thread().is_in_cancellation_point = false;
   delete_timers(get_current_process(), true);
-  release_mappings(get_current_process());
+  release_mappings();
   close_descriptors_on_exec();
   process.has_executed = true;
   process.exec_clock.release();
@@ -184,7 +184,7 @@ int64_t fork_until_exec() {
   child.spawning_thread = parent_thread;
   // As in Linux, no handler runs meanwhile.
   const uint64_t blocked_signals = std::exchange(get_kernel_thread().blocked_signals, UINT64_MAX);
-  while (!child.has_executed && child.state == KernelProcess::State::kRunning) {
+  while (!child.has_executed && !child.has_ended()) {
     begin_message("wait for the exec of process ").append_number(id);
     get_kernel_thread().child_selector = static_cast<int>(id);
     wait_in_queue(get_kernel_process().child_waiters);

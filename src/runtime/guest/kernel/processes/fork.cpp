@@ -52,13 +52,14 @@ void create_kernel_state(ProcessId child) {
   process.parent = get_current_process();
 
   process.sibling_index = parent.fork_count++;
+  if (count_threads() >= kRecyclingThreadCount)
+    process.recycling_index = ++get_kernel_process(0).recycling_index;
   process.group = parent.group;
   process.session = parent.session;
   process.membarrier_commands = parent.membarrier_commands;
   process.descriptors = copy_descriptors();
   copy_bytes(&process.signal_actions, &parent.signal_actions, sizeof process.signal_actions);
-  process.failure =
-      static_cast<ChildFailure>(call_service(Service::kClassifyChild, nullptr, child));
+  call_service(Service::kNoteForkSite, nullptr, child);
   parent.children.insert(child);
 
   KernelThread& thread = get_kernel_thread(child);
@@ -100,7 +101,10 @@ int64_t fork_process(int* id_in_parent, int* id_in_child) {
 
 HEDDLE_WRAPPER(int, fork, void) {
   if (!guest_process.has_fork_handlers) begin_fork_step();
-  return HEDDLE_LIBC(fork)();
+  const int child_id = HEDDLE_LIBC(fork)();
+  // The child's signal may arrive before the parent has stored the ID.
+  if (child_id > 0 && has_signal_handler()) begin_step(nullptr);
+  return child_id;
 }
 
 // The handler that is registered first prepares last.

@@ -1,4 +1,4 @@
-// The thread that ends a process releases all its resources, even if it is of another process.
+// The end of a child, by an exit, a signal or a failure.
 
 #include <sys/wait.h>
 #include "runtime/guest/host_calls.h"
@@ -61,48 +61,80 @@ void notify_parent(ProcessId child) {
   if (!is_ignored) send_signal(process.parent, SIGCHLD, describe_child_end(child));
 }
 
-}  // namespace
+void for_each_process_thread(ProcessId process, auto visit) {
+  for (ThreadId thread = 1, count = count_threads(); thread < count; ++thread) {
+    if (get_kernel_thread(thread).process == process) visit(thread);
+  }
+}
 
-void terminate_process(ProcessId process, int wait_status) {
-  KernelProcess& state = get_kernel_process(process);
+void end_current_process(int wait_status) {
+  const ProcessId process = get_current_process();
+  KernelProcess& state = get_kernel_process();
   state.state = KernelProcess::State::kZombie;
   state.wait_status = wait_status;
   note_hidden_change();
   call_service(Service::kEndProcess, nullptr, process);
-  for (ThreadId thread = 1, count = count_threads(); thread < count; ++thread) {
-    if (get_kernel_thread(thread).process == process) release_thread_files(thread);
-  }
+  for_each_process_thread(process, release_thread_files);
   delete_timers(process);
-  release_mappings(process);
-  close_all_descriptors(process);
+  release_mappings();
+  state.may_be_exiting = close_all_descriptors();
+  if (state.may_be_exiting) state.end_time = read_file_time();
   state.exit_clock.release();
   orphan_children(process);
   notify_parent(process);
 }
 
-void end_failed_process(ProcessId process, int signal) {
-  terminate_process(process,
-                    get_kernel_process(process).failure == ChildFailure::kHidden ? 0 : signal);
+}  // namespace
+
+void kill_process(ProcessId process, int wait_status) {
+  if (process == get_current_process()) return end_current_process(wait_status);
+  constexpr int kSignalExitCode = 128;  // As in a shell. Only a trace shows it.
+  KernelProcess& state = get_kernel_process(process);
+  state.state = KernelProcess::State::kKilled;
+  state.wait_status = wait_status;
+  for_each_process_thread(process,
+                          [](ThreadId thread) { get_kernel_thread(thread).is_waiting = false; });
+  note_hidden_change();
+  state.exit_thread =
+      call_service(Service::kStopProcess, nullptr, process, kSignalExitCode + wait_status);
+}
+
+ChildFailure classify_failure(ProcessId process, int signal) {
+  if (process == 0) return ChildFailure::kBug;
+  return static_cast<ChildFailure>(
+      call_service(Service::kClassifyFailure, nullptr, process, signal));
 }
 
 void recycle_ended_processes() {
-  // Until then, the search would only add inputs to the segment.
-  constexpr ThreadId kMinThreadCount = 128;
+  // A program may still use the ID of a child that it has reaped, and Linux reuses none so soon.
+  constexpr uint32_t kQuarantineForkCount = 32;
+  constexpr ThreadId kMaxQuarantineThreadCount = 192;
   const ThreadId count = count_threads();
-  if (count < kMinThreadCount) return;
+  if (count < kRecyclingThreadCount) return;
+  ThreadId used_count = 0;
+  for (ThreadId thread = 0; thread < count; ++thread)
+    used_count += get_kernel_thread(thread).process != kNoProcess;
   ThreadSet used_ids{{1}};
   used_ids.insert(get_current_process());
   for (ProcessId process : list_processes()) {
     const KernelProcess& state = get_kernel_process(process);
     for (const ProcessId id : {process, state.parent, state.group, state.session})
       used_ids.insert(id);
-    if (state.state != KernelProcess::State::kRunning) continue;
+    if (state.has_ended()) continue;
     for (ThreadId thread : state.inherited_threads)
       used_ids.insert(get_kernel_thread(thread).process);
+  }
+  for (ProcessId process = 1; process < count && used_count <= kMaxQuarantineThreadCount;
+       ++process) {
+    const uint32_t age =
+        get_kernel_process(0).recycling_index - get_kernel_process(process).recycling_index;
+    if (get_kernel_thread(process).process == process && age < kQuarantineForkCount)
+      used_ids.insert(process);
   }
   for (ThreadId thread = 1; thread < count; ++thread) {
     const ProcessId process = get_kernel_thread(thread).process;
     if (process == kNoProcess || used_ids.contains(process)) continue;
+
     if (process == thread) {
       clear_bytes(&get_kernel_process(process), sizeof(KernelProcess));
       call_service(Service::kRecycleProcess, nullptr, process);
@@ -118,16 +150,24 @@ void leave_ended_process() {
 
 void exit_child(int exit_code) {
   heddle_call_host({.operation = OperationKind::kProcessExit}, 0, exit_code, kDeferredExit);
-  terminate_process(get_current_process(), W_EXITCODE(exit_code, 0));
+  end_current_process(W_EXITCODE(exit_code, 0));
   end_schedule(Service::kLeaveProcess, nullptr);
 }
 
-// The host resumes a thread here whose process has an expected death by `signal`.
+// The host resumes a thread here, on the stack of its process's number, for the exit of a killed
+// process or after an expected failure. In the second case, `signal` is 0 for
+// ChildFailure::kHidden.
 extern "C" [[noreturn]] void heddle_end_failed_process(int signal) {
-  if (get_kernel_process().signal_actions[signal][0] > to_address(SIG_IGN) && signal != SIGABRT) {
+  const KernelProcess& process =
+      get_kernel_process(kThreadAreas.get_slot_index(to_address(__builtin_frame_address(0))));
+  if (process.state == KernelProcess::State::kKilled) {
+    current_thread_id = process.exit_thread;  // The thread may not have started.
+    signal = process.wait_status;
+  } else if (signal != 0 && signal != SIGABRT &&
+             process.signal_actions[signal][0] > to_address(SIG_IGN)) {
     refuse_feature("a signal handler (sigaction) for a fault in a child");
   }
-  end_failed_process(get_current_process(), signal);
+  end_current_process(signal);
   end_schedule(Service::kLeaveProcess, nullptr);
 }
 

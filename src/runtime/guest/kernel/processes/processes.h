@@ -19,15 +19,21 @@ void forbid_fork(const char* refusal);
 // exit_group in any process but 0.
 [[noreturn]] void exit_child(int exit_code);
 
-// Ends the child `process` at once with `wait_status`. That may end the caller's process too, so
-// leave_ended_process must follow.
-void terminate_process(ProcessId process, int wait_status);
+// Ends the running child `process` with `wait_status`. Another process than the caller's stops at
+// once, and exits in a step of its own. leave_ended_process must follow.
+void kill_process(ProcessId process, int wait_status);
 
-// As above, for a child whose ChildFailure is not kBug.
-void end_failed_process(ProcessId process, int signal);
+// For a failure of `process` by `signal`, at the caller's position.
+ChildFailure classify_failure(ProcessId process, int signal);
+
+// Whether the current process has a handler for any signal.
+bool has_signal_handler();
 
 // Returns only if the current process has not ended.
 void leave_ended_process();
+
+// Until this many threads exist, recycling would only add inputs to segments.
+inline constexpr ThreadId kRecyclingThreadCount = 128;
 
 // Frees the thread numbers of the reaped processes that nothing refers to. It precedes the creation
 // of a thread or a process.

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <cerrno>
+#include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/core/user_memory.h"
 #include "runtime/guest/kernel/machine_identity.h"
@@ -31,10 +32,15 @@ int find_ended_child(ProcessId parent, int selector) {
   return result;
 }
 
-bool has_any_handler() {
-  return std::ranges::any_of(get_kernel_process().signal_actions, [](const SignalAction& action) {
-    return action[0] > to_address(SIG_IGN);
-  });
+// Linux closes a child's descriptors before it becomes a zombie, so a parent that has seen the end
+// of a pipe may still get 0 from WNOHANG. That is a deviation of the first wait, unless time has
+// passed or SIGCHLD may have told the parent.
+bool offer_incomplete_exit(KernelProcess& child) {
+  const bool sees_signal = get_kernel_process().signal_actions[SIGCHLD][0] != 0 ||
+                           (get_kernel_thread().blocked_signals >> (SIGCHLD - 1) & 1) != 0;
+  return child.may_be_exiting && !sees_signal &&
+         to_nanoseconds(child.end_time) == to_nanoseconds(read_file_time()) &&
+         offer_deviation(ChoiceKind::kSpuriousEvent);
 }
 
 // Returns as find_ended_child, or another error.
@@ -45,7 +51,7 @@ int wait_for_child(int selector, uint32_t options) {
   const bool may_block = (options & WNOHANG) == 0;
   // Like a join, a call that blocks has no step before it is enabled. A handler needs that step,
   // since it may run before the call or interrupt it.
-  if (!may_block || find_ended_child(parent, selector) != 0 || has_any_handler())
+  if (!may_block || find_ended_child(parent, selector) != 0 || has_signal_handler())
     begin_step(nullptr);
   int child = 0;
   while ((child = find_ended_child(parent, selector)) == 0 && may_block) {
@@ -58,6 +64,9 @@ int wait_for_child(int selector, uint32_t options) {
   }
   if (child < 0) get_kernel_process().child_clock.acquire();
   if (child <= 0) return child;
+  const bool is_exiting = !may_block && offer_incomplete_exit(get_kernel_process(child));
+  get_kernel_process(child).may_be_exiting = false;
+  if (is_exiting) return 0;
   get_kernel_process(child).exit_clock.acquire();
   if ((options & WNOWAIT) == 0) {
     get_kernel_process(child).state = KernelProcess::State::kReaped;
@@ -108,6 +117,12 @@ constexpr ModelledCall kWaitTable[] = {
 }  // namespace
 
 constinit const CallList kWaitCalls = kWaitTable;
+
+bool has_signal_handler() {
+  return std::ranges::any_of(get_kernel_process().signal_actions, [](const SignalAction& action) {
+    return action[0] > to_address(SIG_IGN);
+  });
+}
 
 void wake_child_waiters(ProcessId parent) {
   for (ThreadId waiter : get_kernel_process(parent).child_waiters) {
