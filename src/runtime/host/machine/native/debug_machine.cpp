@@ -7,6 +7,9 @@
 #include "runtime/host/machine/native/signals.h"
 #include "runtime/host/support/debugger_hooks.h"
 
+// The runtime replaces `clone` for the program.
+extern "C" int call_libc_clone(int (*)(void*), void*, int, void*, ...) asm("__clone");
+
 namespace heddle::runtime {
 namespace {
 
@@ -53,8 +56,8 @@ void DebugMachine::start_kernel_thread(ThreadId thread) {
   kernel_threads_[thread] = {
       this, thread, {.rsp = get_stack_range(thread).end, .rip = to_address(heddle_thread_entry)}};
   const int flags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SETTLS;
-  if (clone(serve_tasks, reserve_host_memory(kMebibyte) + kMebibyte, flags,
-            &kernel_threads_[thread], nullptr, get_thread_pointer(thread)) < 0) {
+  if (call_libc_clone(serve_tasks, reserve_host_memory(kMebibyte) + kMebibyte, flags,
+                      &kernel_threads_[thread], nullptr, get_thread_pointer(thread)) < 0) {
     exit_with_error("cannot start a kernel thread");
   }
 }
