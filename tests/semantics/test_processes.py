@@ -98,6 +98,14 @@ def test_death_test_is_judged_by_its_parent(client, tmp_path, case, expected_kin
             [4],
             id="other_fork_site",
         ),
+        pytest.param(
+            """const pid_t child = fork();
+               if (child == 0) { fail_if_early(); fault(); }
+               *flag = 1;
+               assert(WIFSIGNALED(wait_for_status(child)));""",
+            [4],
+            id="other_failure",
+        ),
     ],
 )
 def test_death_is_expected_only_if_the_root_requires_it(client, tmp_path, body, expected_lines):
