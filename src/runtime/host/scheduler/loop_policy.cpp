@@ -66,8 +66,7 @@ ThreadSet LoopPolicy::select_fair_threads() {
   const ThreadId previous = state_.get_running_thread();
   const ThreadSet schedulable = fairness_.select_schedulable(previous, state_.enabled);
   if (!starvation_check_.is_due(state_.progress.step_count, schedulable.contains(previous)) ||
-      polling_loops_.is_extended() || ineffective_yields_.is_active() ||
-      !state_.sync.unfinished_threads.contains(previous)) {
+      is_starvation_check_suspended() || !state_.sync.unfinished_threads.contains(previous)) {
     return schedulable;
   }
   const ThreadSet starved =

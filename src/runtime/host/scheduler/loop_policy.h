@@ -38,11 +38,18 @@ class LoopPolicy {
   // same threads.
   bool is_choice_unchanged() const {
     return !fairness_.has_pending_yield() &&
-           !starvation_check_.is_due(state_.progress.step_count, true) &&
+           (!starvation_check_.is_due(state_.progress.step_count, true) ||
+            is_starvation_check_suspended()) &&
            !extensions_.has_extension();
   }
-  // The first step before which the StarvationCheck may interrupt the previous thread.
-  uint64_t get_starvation_step() const { return starvation_check_.get_due_step(); }
+  bool is_starvation_check_suspended() const {
+    return polling_loops_.is_extended() || ineffective_yields_.is_active();
+  }
+  // The first step before which the StarvationCheck may interrupt the previous thread, unless its
+  // suspension ends earlier.
+  uint64_t get_starvation_step() const {
+    return is_starvation_check_suspended() ? UINT64_MAX : starvation_check_.get_due_step();
+  }
   // Whether a switch away from the previous thread is free although that thread may run.
   bool is_preemption_free() const;
   // Starts the SliceExtensions among the step's forced `deviations`.

@@ -55,10 +55,12 @@ void Scheduler::execute_fused_steps() {
   const ThreadId thread = options_.default_thread;
   constexpr uint32_t kSkipIntervalStepCount = 12;  // A multiple of the usual periods.
   const uint32_t count = std::min(fusion_.get_fused_step_count(), count_steps_with_same_choice());
+  const bool was_suspended = loops_.is_starvation_check_suspended();
   for (uint32_t index = 1; index <= count; ++index) {
     count_step({});
     time_.begin_step(thread, thread);
     fusion_.apply_fused_step();
+    if (was_suspended && !loops_.is_starvation_check_suspended()) return;
     if (index == count || fusion_.get_fused_step_count() % kSkipIntervalStepCount != 0) continue;
     const uint32_t skipped_count = fusion_.skip_fused_steps(count - index);
     state_.progress.step_count += skipped_count;

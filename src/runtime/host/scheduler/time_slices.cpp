@@ -118,7 +118,7 @@ bool TimeSlices::check_slice(ThreadId thread, const std::optional<EarliestDeadli
 uint64_t TimeSlices::count_uneventful_steps(ThreadId thread,
                                             const std::optional<EarliestDeadline>& deadline,
                                             uint32_t max_step_count, bool are_steps_idle) const {
-  if (exhausted_.contains(thread)) return 0;
+  if (exhausted_.contains(thread)) return finished_.contains(thread) ? UINT64_MAX : 0;
   const Slice& slice = slices_[thread];
   const auto count_until = [](uint64_t count, uint64_t limit) {
     return limit - std::min(count, limit);
