@@ -27,9 +27,11 @@ def run_compiler(command: list[str], output_path: Path) -> None:
     subprocess.run(command, cwd=BUILD_DIRECTORY, check=True)
 
 
-def find_compile_command(source_path: Path) -> list[str]:
+def find_compile_command(source_path: Path, target: str) -> list[str]:
     """Returns the command for the file, or for the unity file that includes it."""
-    for entry in json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text()):
+    entries = json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text())
+    # A unit test may compile its own copy of the file.
+    for entry in sorted(entries, key=lambda entry: f"/{target}.dir/" not in entry["command"]):
         path = Path(entry["file"])
         if path == source_path or ("Unity" in path.parts and str(source_path) in path.read_text()):
             return shlex.split(entry["command"])
@@ -46,7 +48,7 @@ def build_mutant(defect: dict[str, str], target: str, output_path: Path) -> None
     object_path = overlay_directory / "mutant.o"
 
     source_path = SOURCE_DIRECTORY / defect.get("includer", defect["file"])
-    *command, input_path = find_compile_command(source_path)
+    *command, input_path = find_compile_command(source_path, target)
     if "includer" in defect:
         command.append(f"-iquote{overlay_directory}/src")
         mutant_path = Path(input_path)
