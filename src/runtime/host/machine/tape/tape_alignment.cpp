@@ -10,7 +10,7 @@ constexpr uint64_t kMinSearchCost = 1000;
 constexpr uint64_t kGapEventCost = 2;
 constexpr uint64_t kGapSegmentCost = 30;
 constexpr uint64_t kCommonEventsPerCost = 8;
-constexpr uint64_t kFollowedEventGain = 50;
+constexpr uint64_t kFollowedEventGain = 25;
 // An alignment may cost this part of the possible gain, by how well its kind of key predicts.
 constexpr uint64_t kPermutationGainDivisor = 2;
 constexpr uint64_t kRecentGainDivisor = 4;
@@ -22,6 +22,7 @@ constexpr uint32_t kMaxSkippedSearchCount = 16;
 }  // namespace
 
 void TapeFollower::find_reference() {
+  if (!are_schedules_long()) return;
   if (search_.skipped_count != 0) {
     --search_.skipped_count;
   } else if (search_references()) {

@@ -17,6 +17,7 @@ constexpr uint64_t kStoredContextCost = 12;
 constexpr uint64_t kInitialStoreBytes = 4 * kMebibyte;
 constexpr uint64_t kTicksPerStoreByte = 512;
 constexpr int kRecentSegmentCount = 16;
+constexpr double kAveragedScheduleCount = 256;
 
 }  // namespace
 
@@ -91,7 +92,7 @@ void TapeFollower::add_applied_segment(const SegmentEntry& entry, bool is_new) {
   append_segment(entry);
   const uint64_t cost = kMinHitCost + kHitCostPerLine * TapeDifferences::count_lines(entry);
   (is_new ? costs_.miss_cost : costs_.hit_cost) += cost;
-  if (is_new || search_.skipped_count != 0) return;
+  if (is_new || search_.skipped_count != 0 || !are_schedules_long()) return;
   for (const uint64_t hash : contexts_.back().get_keys()) store_.prefetch_slot(hash);
 }
 
@@ -221,6 +222,9 @@ void TapeFollower::roll_back(uint64_t position) {
 }
 
 void TapeFollower::offer_tape() {
+  mean_segment_count_ +=
+      (static_cast<double>(contexts_.size()) - mean_segment_count_) / kAveragedScheduleCount;
+  if (!are_schedules_long()) return;
   const TapeSpan events(begin_, end_);
   const uint64_t avoidable_cost = costs_.hit_cost + costs_.miss_cost + costs_.alignment_cost;
   if (avoidable_cost > kStoredEventCost * events.size() + kStoredContextCost * contexts_.size() ||

@@ -97,6 +97,8 @@ class TapeFollower {
   uint64_t get_size_bytes() const { return store_.get_size_bytes(); }
 
  private:
+  static constexpr double kMinMeanSegmentCount = 64;
+
   struct ThreadHashes {
     uint64_t last_segment;
     uint64_t recent_segments;
@@ -127,6 +129,10 @@ class TapeFollower {
   void end_alignment();
   void append_segment(const SegmentEntry& entry);
   void prefetch_segments();
+
+  // The entries of short schedules stay in the CPU's cache, so their hits cost less than
+  // alignments.
+  bool are_schedules_long() const { return mean_segment_count_ >= kMinMeanSegmentCount; }
 
   // In tape_alignment.cpp.
   bool search_references();
@@ -178,6 +184,10 @@ class TapeFollower {
     uint32_t failure_count;
     uint32_t skipped_count;
   } search_{};
+
+  // A moving average over the executed schedules, each from its rollback on. The initial value
+  // lasts for over a thousand.
+  double mean_segment_count_ = 256 * kMinMeanSegmentCount;
 
   // Since the last rollback, in the unit of TapeDifferences::count_lines.
   struct Costs {
