@@ -147,6 +147,13 @@ def test_long_test_is_memoized_if_its_steps_are_fused(client, tmp_path):
     assert compare_records(client, tmp_path, [entry]) == {"pass"}
 
 
+def test_fusion_delays_no_starvation_check(client, tmp_path):
+    binary = compile_program("fixtures/stress_after_polls.c", flags=["-O2"])
+    entry = {"name": "stress", "command": [binary], "max_switch_step": 3, "max_steps": 1_000_000}
+    assert compare_records(client, tmp_path, [entry]) == {"pass"}
+    assert read_profile_column(tmp_path, "fused")[0] > 30_000
+
+
 def test_spin_that_the_root_lacks_is_detected(client, tmp_path):
     binary = compile_program("fixtures/tight_loops.c", flags=["-O2"])
     entry = make_entry(binary, "set_stop_flag", 1, 0, "repeat_bounded_spin")
