@@ -14,6 +14,7 @@ static void store_two(void) { value = 2; }
 
 int main(int argument_count, char** arguments) {
   assert(value == 0 && block == NULL);
+  assert(access("/proc/self/exe", X_OK) == 0);
   block = malloc(8);
   RUN_THREADS(store_one, store_two);
   if (argument_count == 1) execl(arguments[0], arguments[0], "again", NULL);

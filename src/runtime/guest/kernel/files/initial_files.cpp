@@ -151,7 +151,7 @@ bool import_content(const std::string& path, FileContent& content, bool may_have
 // Copies the real file or directory at the absolute `path` to the same path of the model.
 void import_binaries(const std::string& path) {
   const int64_t descriptor = call_kernel(SYS_open, path.c_str(), O_RDONLY | O_DIRECTORY);
-  Inode& inode = add_inode(path, descriptor < 0 ? S_IFREG | 0644 : S_IFDIR | 0755);
+  Inode& inode = add_inode(path, (descriptor < 0 ? S_IFREG : S_IFDIR) | 0755);
   inode.storage = Storage::kSystem;
   if (descriptor < 0) {
     import_content(path, inode.content, false);

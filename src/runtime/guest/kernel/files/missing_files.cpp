@@ -76,10 +76,9 @@ const UndeclaredEntry* find_undeclared_entry(const Inode& directory, std::string
 
 void refuse_if_executed(std::string_view path) {
   if (get_kernel_thread().call_name != find_modelled_call(SYS_execve)->name) return;
-  refuse_feature(
-      begin_message("exec of an undeclared executable (build it with heddle-cc or heddle-c++, "
-                    "and name it in `commands`): ")
-          .append_text(path));
+  refuse_feature(begin_message("exec of an undeclared executable (if the wrappers have built it, "
+                               "name it in `commands`; run any other with system or popen): ")
+                     .append_text(path));
 }
 
 }  // namespace
