@@ -31,35 +31,55 @@ without reading the files again.
 
 ## Measurements
 
-`experiments/power-loss` has the programs. `power_loss` with the default file system and bound 2, on 3 cores of a loaded VM,
-one run each, before batches shared a crashed start:
+`experiments/power-loss` has the programs, each with two writing threads. Both libraries are instrumented; SQLite is 3.56. `power_loss` with the default file system,
+on 3 cores of a loaded VM at b2bc44bb, one complete run each:
 
-| Program | Schedules | Seconds | Result |
+| Program | Bound | Schedules | Seconds | Result |
+|---|---|---|---|---|
+| LevelDB, `sync = false` | 2 | 11,877 | 39 | An acknowledged write is lost |
+| LevelDB, `sync = true` | 2 | 12,051 | 33 | No bug |
+| SQLite, rollback journal, `synchronous = OFF` | 2 | 227,389 | 47 | An acknowledged row is lost |
+| SQLite, rollback journal, `EXTRA` | 2 | 189,031 | 46 | No bug |
+| SQLite, WAL, `OFF` | 1 | 1,286 | 9 | An acknowledged row is lost, and the three races below |
+| SQLite, WAL, `EXTRA` | 2 | 378,805 | 454 | No lost write, and three data races |
+| The same with `race:walIndexTryHdr` and `race:walIndexWriteHdr` | 1 | 1,174 | 8 | No bug |
+
+The races are real, and intended: a reader copies the two headers of the WAL index without a lock, and compares them. SQLite marks both functions with `SQLITE_NO_TSAN`, which is empty under GCC.
+In an earlier run, `FULL` with a rollback journal lost the journal's removal, which rolls back a commit. SQLite documents that as the difference from `EXTRA`.
+
+### Without faults
+
+The limit is 1%. `experiments/check-costs/file_calls.c` makes nothing but file calls, and so bounds the share of the hooks. It ran with the present runtime and with one whose `has_faults` and `has_crash_faults`
+return false, both at once on one CPU. The ratios are of CPU times, with standard errors.
+
+| Executor | Pairs | Ratio | Range |
 |---|---|---|---|
-| LevelDB, `sync = false` | 11,877 | 29 | An acknowledged write is lost |
-| LevelDB, `sync = true` | 12,051 | 30 | No bug |
-| SQLite, rollback journal, `synchronous = OFF` | 227,389 | 41 | Bug |
-| SQLite, rollback journal, `FULL` | 193,502 | not noted | The journal's removal is lost, which rolls back a commit. SQLite documents this as the difference from `EXTRA`. |
-| SQLite, rollback journal, `EXTRA` | 189,031 | 42 | No bug |
-| SQLite, WAL, `OFF` | not noted | not noted | Bug |
-| SQLite, WAL, `EXTRA` | 29,605 | 90, stopped | Complete to bound 1 only. No lost write, and 3 data races on the header of the WAL index. |
+| `replay` | 40 | 1.002 ± 0.002 | 0.974 to 1.044 |
+| The memoizer, by `profile_executor`; 86% of the work is new | 30 | 1.003 ± 0.001 | 0.985 to 1.020 |
 
-`group_commit_log` at bound 8 on 3 cores, two runs each. The wall time includes the start of the server:
+`measure.py` gave 0.974 ± 0.015 for 33 example programs on a quiet machine, which cannot resolve 1%. Valgrind was not tried, since the runtime needs fixed addresses and a seccomp filter.
 
-| `faults` | Schedules | Seconds | µs per schedule |
-|---|---|---|---|
-| None | 33,708 | 0.92, 0.84 | 26 |
-| `write`, `sync`, `read`, `metadata` | 109,942 | 1.65, 1.79 | 16 |
-| `crash` | 89,014 | 2.56, 2.34 | 28 |
-| `power_loss` | 107,068 | 2.87, 2.82 | 27 |
+### With faults
 
-The start weighs most in the first row, and this program has few distinct states. The cost of the hooks with faults off
-was not measured.
+The limit is twice the cost of a schedule without faults. These are CPU µs per schedule of `heddle run --jobs 1 --bound 8 --deadline 6s`, in three alternating runs on a loaded VM.
+Only `group_commit_log` completes, so the other rows have cold caches and include samples.
+
+| Program | None | `write`, `sync`, `read`, `metadata` | `crash` | `power_loss` | Ratios of the medians |
+|---|---|---|---|---|---|
+| `group_commit_log` | 25, 28, 23 | 25, 23, 25 | 43, 45, 45 | 40, 52, 48 | 1.0, 1.8, 1.9 |
+| SQLite, `EXTRA` | 736, 786, 842 | 963, 1,083, 1,166 | 869, 903, 1,500 | 812, 778, 1,317 | 1.4, 1.1, 1.0 |
+| `write_ahead_log` of `storage.toml` | 6,687, 2,516, 5,391 | 9,358, 11,148, 12,729 | | | **2.1** |
+| LevelDB | 238, 270, 242 | 5,331, 4,676, 4,073 | 5,962, 6,129, 7,036 | 10,757, 9,750, 11,548 | **19, 25, 44** |
+
+`datagram_replication` took 4,500 µs without faults, and 2,400 µs with `reordering` and `loss`.
+
+**LevelDB misses the limit**, although its schedules with faults cost no more than the 9,700 µs of one without faults under `replay`. Most of its file calls are in `DB::Open`, before the first thread
+creation, and each recovery run repeats them. A schedule that ends there, and each new recovery run, needs a fresh process: the kernel had 59% of the samples of `perf`, mostly for page faults and exits.
+With the rule `fault:leveldb::DB::Open`, complete runs at bound 4 took 220 µs with the four kinds of failed calls and 1,500 µs with `power_loss`, against 160 µs without faults at bound 5.
 
 `tests/semantics/test_random_faults.py` compares the states of generated programs with those of an independent enumerator.
 `HEDDLE_FAULT_SEED_COUNT` sets the number of programs.
 
 ## What is left
 
-LevelDB's schedules cost about 7 ms each, since most are replayed. A snapshot of the recovery process before `main` would
-remove the process start from each new state.
+The memoizer would have to take its snapshot before `main`, and to run recovery runs, with the files as inputs. Only that removes the fresh process from each of LevelDB's schedules.

@@ -47,3 +47,13 @@ with `file_system = "posix"`, as the manual says. SQLite loses no commit with `s
 It loses one with `full` and a rollback journal, whose removal is not synced, with `normal` and a write-ahead log, and with `off`.
 
 The executors gave equal counts of schedules and bugs in 194 comparisons. In one more, `replay` reached the 40 s timeout of the review.
+
+## A second use, from the manual alone
+
+A store with a journal, and with a thread that writes a snapshot through `std::ofstream` and `std::filesystem::rename`, was tested as [the tutorial](../docs/users/crash-testing.md) says. The correct version passed with
+both file systems. A missing sync of the file, one of the directory and an ignored write error were found at the default bound, each with the lost change and its line. A lock that is released too early
+needs two preemptions and the power loss at exit, so bound 3; the tutorial now says so.
+
+`examples/faults.toml` and a program with a leak ran on a cluster of nine local processes. Their reports equalled those of local runs, and `replay` reproduced a bug of each from the cluster.
+
+The Chase-Lev deque, the io_uring request and the step table of the list above are fixed; [the leak check's entry](leak-check.md) has the first two.

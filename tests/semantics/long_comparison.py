@@ -97,6 +97,12 @@ def list_search_programs(batch_index):
     return [{"command": [binary, batch_index], "bound": 0, "allow_uninstrumented": ["search_*"]}]
 
 
+def list_allocation_programs(batch_index):
+    options = make_compile_options(batch_index % 8)
+    binary = compile_program("fixtures/random_long_allocations.c", **options)
+    return [{"command": [binary, batch_index], "max_switches": 2}]
+
+
 FAMILIES = {
     "conflicts": list_conflict_programs,
     "library_calls": list_library_programs,
@@ -106,6 +112,7 @@ FAMILIES = {
     "processes": list_process_programs,
     "stripes": list_stripe_programs,
     "searches": list_search_programs,
+    "allocations": list_allocation_programs,
     "memory": list_memory_programs,
 }
 
