@@ -173,3 +173,39 @@ def test_power_loss_and_failed_calls_reach_a_child(client, tmp_path, syncs, expe
     run = explore_with_both_executors(client, tmp_path, entry)
     assert list_bug_kinds(run) == expected_kinds
     assert any("write" in schedule.prefix for schedule in run.list_schedules())
+
+
+BUFFER_SOURCE = """#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include "test_processes.h"
+static int channel[2];
+static void create_file(void) {
+  printf("child,");
+  receive_byte(channel[0]);
+  open("log", O_WRONLY | O_CREAT, 0600);
+  fflush(stdout);
+}
+int main(int count, char** arguments) {
+  if (count > 1) {
+    char text[100] = "";
+    fread(text, 1, sizeof text - 1, stdin);
+    // The child's flush repeats the inherited text.
+    assert(!strcmp(text, "before,after,child,") || !strcmp(text, "before,child,before,after,"));
+    return 0;
+  }
+  assert(pipe(channel) == 0);
+  printf("before,");
+  const pid_t child = start_child(create_file);
+  printf("after,");
+  send_byte(channel[1]);
+  join_child(child);
+}"""
+
+
+def test_recovery_reads_the_buffered_output_of_each_process_once(client, tmp_path):
+    binary = compile_text(BUFFER_SOURCE)
+    entry = {"command": [binary], "faults": ["crash"], "recovery_arguments": ["recover"]}
+    run = explore_with_both_executors(client, tmp_path, entry)
+    assert list_bug_kinds(run) == []
+    assert any("crash" in schedule.prefix for schedule in run.list_schedules())

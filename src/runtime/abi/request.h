@@ -84,6 +84,7 @@ enum class Service : uint8_t {
   // Ends the threads of the process `value` at once, apart from the lowest, which it returns. That
   // one's next step is an exit with the code `operand`, and runs heddle_failure_entry.
   kStopProcess,
+  kReadProcessWord,  // Returns the aligned word at `object`, as the running process `value` has it.
   kFindInheritance,  // Returns the Inheritance of the `value` bytes at `object`.
   // Ends the other threads of the caller's process, which is `value`. The caller acquires their
   // clocks.

@@ -41,6 +41,7 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
     case Service::kNoteForkSite:
     case Service::kClassifyFailure:
     case Service::kStopProcess:
+    case Service::kReadProcessWord:
     case Service::kFindInheritance:
     case Service::kEndProcess:
     case Service::kRecycleProcess:

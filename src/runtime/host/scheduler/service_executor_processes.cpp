@@ -54,6 +54,11 @@ Word ServiceExecutor::execute_process_service(ThreadId thread) {
       return static_cast<Word>(classify_failure(process, static_cast<int>(request.operand)));
     case Service::kStopProcess:
       return stop_process(thread, process, static_cast<int>(request.operand));
+    case Service::kReadProcessWord: {
+      const ProcessMemory::Scope scope(state_.process_memory, process);
+      Word value = 0;
+      return state_.sync.machine.read_word(request.object, sizeof(uint64_t), value) ? value : 0;
+    }
     case Service::kFindInheritance:
       return static_cast<Word>(state_.process_memory.find_inheritance(range));
     case Service::kRecycleProcess:

@@ -45,6 +45,8 @@ struct alignas(kPageSize) KernelProcess {
   uint32_t fork_count;
   uint32_t sibling_index;    // The parent's fork_count when it has forked this one.
   uint32_t recycling_index;  // See recycle_ended_processes. In process 0, the last one assigned.
+  uint32_t
+      inherited_output_size;  // The bytes in the buffer of stdout that an ancestor has printed.
   int next_timer_id;
   uint32_t membarrier_commands;             // Those for which it has registered.
   int spawn_error;                          // Why posix_spawn could not execute the file.

@@ -105,7 +105,7 @@ class FileReference {
 // These return null if `descriptor` is not open. The first also rejects one opened with O_PATH.
 OpenFile* find_file(int descriptor);
 OpenFile* find_file_or_path(int descriptor);
-const OpenFile* find_file_of_process(ProcessId process, int descriptor);  // For the host.
+const OpenFile* find_file_of_process(ProcessId process, int descriptor);
 
 // Returns the lowest free descriptor, now referring to `file`, or -EMFILE. Of `flags`, only
 // O_CLOEXEC matters. Calls on the descriptor are steps if `is_scheduled`.

@@ -2,11 +2,13 @@
 
 #include <unistd.h>
 
+#include <bit>
 #include <cstdio>
 
 #include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/descriptors/open_file.h"
 #include "runtime/guest/kernel/faults/crash_image.h"
+#include "runtime/guest/kernel/processes/processes.h"
 #include "runtime_api/faults.h"
 
 namespace heddle::runtime {
@@ -18,11 +20,44 @@ struct alignas(kPageSize) SavedOutput {
 
 constinit SavedOutput saved_output{};
 
+void append_output(std::string_view text) {
+  FileContent& content = saved_output.content;
+  uint64_t offset = content.get_size();
+  content.add_data_range({offset, offset + text.size()});
+  while (!text.empty()) {
+    const FileContent::Extent extent = content.create_extent(offset, text.size());
+    copy_bytes(extent.bytes, text.data(), extent.size);
+    text.remove_prefix(extent.size);
+    offset += extent.size;
+  }
+}
+
+void save_buffered_output(ProcessId process) {
+  const OpenFile* file = find_file_of_process(process, STDOUT_FILENO);
+  if (file == nullptr || file->inode->device != Device::kOutput) return;
+  const bool is_current = process == get_current_process();
+  const auto read_word = [&](const void* address) {
+    return is_current
+               ? *static_cast<const uint64_t*>(address)
+               : static_cast<uint64_t>(call_service(Service::kReadProcessWord, address, process));
+  };
+  uint64_t address =
+      read_word(&stdout->_IO_write_base) + get_kernel_process(process).inherited_output_size;
+  const uint64_t end = read_word(&stdout->_IO_write_ptr);
+  if (is_current && address < end) return append_output({to_pointer<char>(address), end - address});
+  while (address < end) {
+    const uint64_t offset = address % sizeof(uint64_t);
+    const auto bytes =
+        std::bit_cast<std::array<char, sizeof(uint64_t)>>(read_word(to_pointer(address - offset)));
+    const uint64_t size = std::min(bytes.size() - offset, end - address);
+    append_output({&bytes[offset], size});
+    address += size;
+  }
+}
+
 [[noreturn]] void end_process(const LostChanges* lost) {
-  const OpenFile* file = find_file(STDOUT_FILENO);
-  if (file != nullptr && file->inode->device == Device::kOutput &&
-      stdout->_IO_write_ptr > stdout->_IO_write_base) {
-    save_standard_output({stdout->_IO_write_base, stdout->_IO_write_ptr});
+  for (ProcessId process : list_processes()) {
+    if (!get_kernel_process(process).has_ended()) save_buffered_output(process);
   }
   const std::string_view image = write_crash_image(saved_output.content, lost);
   end_schedule(Service::kEndByFault, image.data(), image.size(),
@@ -99,15 +134,8 @@ void synchronize_all_inodes() {
 }
 
 void save_standard_output(std::string_view text) {
-  FileContent& content = saved_output.content;
-  uint64_t offset = content.get_size();
-  content.add_data_range({offset, offset + text.size()});
-  while (!text.empty()) {
-    const FileContent::Extent extent = content.create_extent(offset, text.size());
-    copy_bytes(extent.bytes, text.data(), extent.size);
-    text.remove_prefix(extent.size);
-    offset += extent.size;
-  }
+  if (get_current_process() != 0) get_kernel_process().inherited_output_size = 0;
+  append_output(text);
 }
 
 void restore_crash_state(const runtime_api::CrashState& state) {

@@ -104,6 +104,7 @@ void reset_kernel_state() {
   release_mappings();
   close_descriptors_on_exec();
   process.has_executed = true;
+  process.inherited_output_size = 0;
   process.exec_clock.release();
   if (process.spawning_thread) wake_thread(*std::exchange(process.spawning_thread, std::nullopt));
 }

@@ -1,10 +1,13 @@
 // The child's first thread has a new number, and so a new heap, but runs on the stack and TLS of
 // the thread that has forked it. The host copies the memory; see host/model/process_memory.h.
 
+#include <cstdio>
+
 #include "runtime/guest/heap/block_pool.h"
 #include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/descriptors/open_file.h"
+#include "runtime/guest/kernel/faults/crash_points.h"
 #include "runtime/guest/kernel/files/file_mappings.h"
 #include "runtime/guest/kernel/processes/processes.h"
 #include "runtime/guest/kernel/signals.h"
@@ -54,6 +57,8 @@ void create_kernel_state(ProcessId child) {
   process.sibling_index = parent.fork_count++;
   if (count_threads() >= kRecyclingThreadCount)
     process.recycling_index = ++get_kernel_process(0).recycling_index;
+  if (has_crash_faults())
+    process.inherited_output_size = stdout->_IO_write_ptr - stdout->_IO_write_base;
   process.group = parent.group;
   process.session = parent.session;
   process.membarrier_commands = parent.membarrier_commands;
