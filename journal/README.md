@@ -66,7 +66,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Use after the end of a scope](scope-marks.md)
 - [Checking array indexes](array-indexes.md)
 - [A kernel model in the guest](kernel-model.md)
-- [Programs of several processes: a design](processes.md)
+- [Programs of several processes](processes.md)
 - [Faults and recovery runs](faults-and-recovery.md)
 - [The leak check](leak-check.md)
 - [Ordering, torn reads and faults in files](file-order-and-faults.md)

@@ -1,25 +1,14 @@
 # Programs of several processes
 
-This is a design with measurements of its costs. None of it is built: `fork`, `exec` and `system` are still refused.
-
-**Choice.** All processes of a schedule share one address space, and the machine switches the pages in which they differ.
-A command of `system` or `popen` runs in a separate test process on an image of the files, and its result is cached by a hash.
+**Choice.** All processes of a schedule share one address space, and the host exchanges the cache lines in which they differ.
+[The contributors' page](../docs/contributors/processes.md) describes the mechanism. Commands and `exec` have entries of their own.
 
 ## Problem
 
-Threads of all processes must share one schedule and one kernel model. A schedule may cost at most 3 native runs, and programs of one process no more than today.
+Threads of all processes must share one schedule and one kernel model. A schedule may cost at most 3 native runs, and programs of one process no more than before.
+In the census of upstream suites, 9 cases of liburcu were blocked by `fork`, 6 of LevelDB by `exec`, and 109 of NuRaft by `system` or `popen`.
 
-The study of upstream suites had 87 blocked cases: 74 of NuRaft, 7 of liburcu and 6 of LevelDB. The latest census has more cases, and these causes:
-
-| Project | Cases | What they run | Stage |
-|---|---|---|---|
-| NuRaft | 109 | `popen("rm -f base.log srv*.log 2> /dev/null", "r")` and `pclose`, or `system("rm -rf PREFIX*")`. Its sources also have `cp -R` and `tar zcvf`. | 1 |
-| liburcu | 9 | `fork`, `wait` or `waitpid`, `setrlimit` in the child, and a watchdog with `WNOHANG` and `kill`. Two cases fork again in the child. | 2 |
-| LevelDB | 6 | `fork`, then `execv` of the test's own executable, to check `O_CLOEXEC` | 3 |
-
-So 80 of the 87 need stages 1 and 2, and nearly every one of NuRaft's cases.
-
-**Commands alone will not reach that.** `experiments/processes/remove_command.c` replaces `system` and `popen` by `glob` and `unlink`. Linked into NuRaft's tests, it gives these root schedules:
+As a first estimate, `experiments/processes/remove_command.c` replaces `system` and `popen` by `glob` and `unlink`. Linked into NuRaft's tests, it gives these root schedules:
 
 | Result | Cases of 109 |
 |---|---|
@@ -29,11 +18,9 @@ So 80 of the 87 need stages 1 and 2, and nearly every one of NuRaft's cases.
 | Runs `addr2line` through `popen` for a backtrace, at which the replacement aborts | 3 |
 | Blocked by a handler for `SIGSEGV` | 1 |
 
-That is a verdict for 81%, or an estimated 73 of the 87 with all three stages. The timing classification must improve too, and that can start now.
+## Measurements before the design
 
-## Measurements
-
-The programs are in `experiments/processes`. These are CPU times on a loaded virtual machine with Linux 7.3; a range is that of two runs.
+The programs are in `experiments/processes`. These are CPU times on a loaded virtual machine; a range is that of two runs.
 Page faults are costly on that machine, so the ratios may be smaller on bare metal.
 
 `switch_cost.cpp`, on one CPU:
@@ -95,78 +82,73 @@ A memory file would also be shared with the children that `replay` forks.
 | `exec` | A real one, but `address_layout.h` needs the executor as its tracer. | Restores initial pages. Another executable is the hardest part. |
 | One process | No cost | No cost, if another `Machine` takes over at the first `fork`. |
 
-## Design B
+## Where the implementation is simpler than the plan
 
-**Classes of pages.** *Kernel* pages are never switched: `kKernelArenas`, `kInputFileMemory`, `kSavedFileBytes`, each `GuestThread`, and a new linker section for `file_system`, `bound_sockets`,
-`pending_changes`, `power_loss_states` and the saved output. *Shared* pages are those of `MAP_SHARED` mappings. All others are *private*. That includes `guest_process`, the descriptor table, `process_files`,
-`process_signals`, `signal_timers` and `resource_limits`, so they stay singletons, and the 57 lines that name `guest_process` do not change.
-
-**A process touches only its own private pages.** `kill` and `SIGCHLD` set bits in a `KernelProcess`, which is kernel memory, and interrupt a thread. A killed process closes its descriptors itself,
-in a last segment within the killer's step. Asynchronous I/O, `io_ring` and the coherence of file mappings write to user memory on another's behalf; refuse those across processes at first.
-
-**Addresses in the host.** Guest addresses have 47 bits. The scheduler and the detectors see a private address of a child at a canonical address of its own, as they do for aliases.
-So the same mutex in two processes is two objects, and only shared pages can race. `kSpareCanonicalAddresses` has 8 TiB, and tables such as `PageTable` are indexed by address,
-so allocate canonical ranges for the used parts of the inherited slots, in the order of the forks. A tag in the high bits would not fit those tables.
-At `fork`, copy the freed bytes, the heap index and the state of synchronization objects to the child's range. Its access histories start empty, and its atomics have only their last store.
-
-**The forking thread.** The child's thread has a new number, but runs on the stack and TLS of its parent. 58 lines in 35 files derive those from the number.
-Add the number of the **thread area** to `Context`, which is in the cache's key. `tls_source_thread` is the precedent, but it cannot name main.
-
-**`replay`.** At `fork`, private pages become read-only, and the first write to each saves its bytes. A switch copies the diverged pages. Beyond about 64 pages, it protects those that the process has not used recently,
-and copies them on a fault: one fault costs as much as 30 copies. `heddle_copy_or_fail` and forwarded system calls must resolve such faults first. The kernel's limit on mappings bounds the protected runs.
-
-**`auto`.** No fault is needed, since `PageTracker::prepare_page` precedes a segment's first read and write of each page. `VersionedMemory` keeps its state by canonical page, and records whose version is at each real address.
-Another process's version is `State::kDeferred`, which `load_page` already resolves. So a switch costs nothing, and a miss copies only the pages that it touches. Lines that a hit writes directly need their page, or a write to its saved buffer.
-Entries store canonical addresses, so tapes, predictions and the race filter need no notion of a process. The parent keeps today's addresses. `fork` becomes a mutation that reads and writes the inherited regions.
-
-**LMDB** maps its files after `fork`, in each process. Mappings come from per-thread slots, so they would be aliases, and never memoized. Give a mapping the address of another process's mapping of the same
-file range. Protections must then be per process.
-
-## Stage 1: commands
-
-Debian 12's `sh -c 'rm -f base.log srv*.log 2> /dev/null'` takes 1.8 ms and 195 system calls. dash expands the pattern, calls `vfork`, and executes `rm`; it does so even for a single command.
-Pipelines and `tar z` use `fork`. Six traced commands (`rm` twice, `mkdir -p`, `cp -R`, `ls -l | wc -l`, `tar zcf`) make 52 different calls. Apart from those of process start-up, processes and signal return,
-the guest lacks only `getxattr` and `lgetxattr`. `sh`, `rm`, `cp`, `ls` and `mkdir` have 588 KiB, and need four libraries besides libc.
-
-| Option | Verdict |
-|---|---|
-| A shell and `rm`, `mkdir`, `cp` and `ls` written into the guest | The smallest, memoized at no cost, and enough for NuRaft. But each option and message is a reimplementation, and any other command stays blocked. |
-| Real commands in a real directory | The [sandbox](sandbox.md) permits no writes and has no mount namespace for `/tmp`. Directory order, times and inode numbers would depend on the worker. |
-| Commands as processes of design B | The least code in the end, but it needs all of stage 3 first. |
-| Real commands with the runtime preloaded, on an image of the files | Chosen. It reuses the kernel model, the sandbox and the crash image, and is deterministic for the same reasons. |
-
-1. The guest replaces `system`, `popen` and `pclose`, which also gives a refusal its source line. A command is one step: at `popen` for mode `r`, and at `pclose` for mode `w`.
-2. It writes a **command request**: arguments, environment, working directory, umask, inherited descriptors of files, input, and the image of the files. It passes the 128-bit hash to the host.
-3. If the host has the result, it writes that to guest memory through `Machine`, so snapshots and tapes cover it. Otherwise the schedule ends with the request, as it does with a `CrashState`.
-4. The executor's `CommandRunner` runs the request in a `TestProcess`, caches the result by the hash, and repeats the schedule with it. A chain of k new commands costs k repetitions. Sampled replays run the command again, and a difference is a divergence.
-5. The guest applies the result, which is the status, the output and the changes, through the functions of the modelled calls. So mappings, durability and happens-before see ordinary changes.
-
-In a command's process, `vfork` saves the registers and the descriptor table, and the child's `execve` is a nested request, after which the parent resumes. `fork`, and so pipelines and `&`, are refused by name until stage 3.
-
-The crash image needs two additions. It recreates each changed file, whereas open descriptors must keep their inode, so a result must name the request's inodes by `image_number`, which must then be reset.
-And it drops the times of files, which `ls -l` shows. A command after the threads have written files has a new key in most schedules; a key of only what it has read would reduce that.
-
-**Not verified:** that unmodified `dash` and coreutils run on the kernel model. `heddle run` rejects an executable without instrumented code, so this is the first thing to test once the loader accepts commands.
-
-## Build plan
-
-Sizes are estimates of changed lines, with tests. Paths are under `src`; `guest`, `host` and `abi` are in `src/runtime`.
-
-| Stage | Changes | Check |
+| Plan | Built | Reason |
 |---|---|---|
-| 1a (600) | `Manifest::commands` in `execution/program/manifest.h`, found by `program.cpp` and `shared_libraries.cpp`: `sh`, a default list if a binary imports `system` or `popen`, and a suite key for others. `ProgramImage` and `initial_files.cpp` install them. `TestProcess::Start::kCommand`. | `rm`, `mkdir`, `cp` and `ls` agree with the real kernel. |
-| 1b (1,200) | New `guest/libc/commands.cpp`, `runtime_api/commands.h` and `execution/executor/command_runner.cpp`. `Service::kRunCommand`; results in `BatchRequest`. Move `ImageWriter` and `ImageReader` out of `faults/crash_image.cpp`. Validate results in `response_validation.cpp` and in the guest: today's reader trusts its input. `vfork` and `execve` in commands. | `fixture_runs_shell_command.c`, NuRaft |
-| 2a (800) | No change of behaviour: the kernel's linker section, the thread area in `Context` and `get_stack_range`, and a `KernelProcess` in place of `kVirtualProcessId`. `FileLock::owner`, which is null for a record lock, names the process. | Equal records and costs |
-| 2b (3,000) | New `guest/kernel/processes.cpp`, `host/model/process.cpp` and `host/machine/native/process_pages.cpp`. `OperationKind` gets fork, wait and kill, and `kProcessExit` ends one process. Canonical ranges in `PageAliases`. `FreedMemory`, `HeapIndex`, `HeapReuse` and the leak check per process. Mappings, `PageProtections` and their removal per process. `auto` falls back to `replay`. | The three other cases of group `processes`, liburcu, death tests, the enumerator |
-| 2c (2,000) | Canonical pages in `VersionedMemory`, `segment_recorder.cpp` and `page_update.cpp`; `fork` in `tape_event.h` and in certificates; canonical ranges in the undo log; one address for equal shared mappings. | Both executors agree; 3 native runs; LMDB |
-| 3a (800) | `exec` and `posix_spawn` of the own executable: restore the writable segments as they were before the constructors, and build a new stack. Save them only if a binary imports such a function. | LevelDB |
-| 3b (2,000) | Another executable: `address_layout.cpp` loads it at an address of its own, with the same runtime and libc, so that translated code stays valid. Relocated constants of the shared libraries then differ by process, which `list_constant_ranges` must reflect. This part is the least certain. | The replica example |
-| 4 (700) | A process in `Step`, `trace_text.cpp`, `trace_json.cpp` and the dashboard. `DebugMachine` and `gdb_stops.py` switch pages when the user selects a thread. | |
+| `VersionedMemory` keeps its state by canonical page, and switches lazily | `ProcessMemory` switches eagerly, for both executors, by ordinary direct writes | A segment runs in one process and is compared with the memory that this process sees. So the cache and the rollback need no notion of a process. |
+| A switch copies pages | It copies the written lines that differ | The executors know the lines, and most pages differ in few. |
+| All private pages are switched | Only the used parts that a child has inherited | No other process knows a later allocation's address. |
+| The descriptor table and the signal state are private singletons | They are common memory, indexed by the process | `kill`, `wait` and `SIGCHLD` need no switch. |
+| Canonical addresses throughout the host | The fork's serial number in the high bits of a key; spare pages only for the race filter | Only the filter's tables are indexed by address. |
+| Tapes and predictions use canonical addresses | Both are off in a program that has forked | The target is met without them. This is the next gain for such programs. |
 
-## Open questions
+## Cost
 
-- A child's crash is meant to be a bug, unless the test sent the signal or a framework's death test expects it. With debug checks, liburcu's `test_urcu_sync_in_read.c` asserts that its child ends by `SIGABRT`, without a framework.
-  That would be a false bug, so it needs a rule or a setting.
-- All processes share the limit of 255 threads, and a child's area cannot be reused while a descendant runs on it.
-- A stray pointer into another process's slots would not fault. The detector must report instrumented accesses there.
-- The diverged pages of a real server are not measured. With thousands of them in use between switches, `replay` under B is far slower than under A; `auto` pays only on misses.
+For Heddle, this is the wall time of a run with one job on one CPU, divided by its schedules. So it includes start-up and samples, and the time that other work took from that CPU.
+Native times are the `task-clock` of 300 runs. A range is that of two to four runs.
+
+| Program | Native | `auto` | Native runs | `replay` |
+|---|---|---|---|---|
+| `replicas.c` | 2.6 to 2.7 ms | 0.4 to 1.3 ms | 0.15 to 0.5 | 15 to 37 ms |
+| `lmdb_reader_writer.c`, without the race check | 3.3 to 3.8 ms | 0.4 ms | 0.1 | 33 to 113 ms |
+| The same, with it | | 0.9 ms | 0.3 | |
+
+LMDB's tree is complete at bound 2 with 2,607 schedules, and none falls back. Its 17 data races are accesses of its lock-free readers, which use `volatile` instead of atomics.
+**A schedule that falls back to `replay` misses the target,** at 6 to 30 native runs; the estimate above was too low. The usual causes are `mprotect` and other changes of mappings.
+
+For one process, `predict_suite` ran six programs of `examples/nightly.toml` with 3b2e420a and 252fb79d, at the same time on two CPUs. The record hashes are equal.
+
+| Geometric mean in core-ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before | 1.400 | 1.306 | 1.266 |
+| After | 1.358 | 1.278 | 1.397 |
+
+That shows no difference, within a noise of about 10%. The later changes for processes were not measured in this way.
+
+## A child that is meant to die
+
+liburcu's `test_urcu_sync_in_read` asserts that its child ends by `SIGABRT`, without a framework.
+
+| Rule | Verdict |
+|---|---|
+| Each failure of a child is a bug | A false bug there |
+| Each death is the parent's to judge | Misses an assertion in any child whose status is ignored |
+| A death is expected if the parent reads the status, or if the root passes | The same for a supervisor that restarts its workers |
+| A setting | Each such test first gives a false bug |
+| The root passes with the death, and fails if the parent sees exit code 0 instead | Chosen. It costs two or three more root schedules, once per program. |
+
+The first version expected all deaths of children with the same call stack of `fork`. That hid a rare assertion in a child that was meant to fault later, so the key now has the signal and the failing instruction too.
+A required death that the root schedule does not reach, such as one in a recovery run, is still reported.
+
+## The steps of `kill` and `fork`
+
+The plan ended a process within the killer's step. That gave a false "complete" for a parent that takes the victim's lock right after `kill`, which can fail in Linux.
+Now the victim stops at once, but has an exit step that releases its resources. For the same reason, `WNOHANG` may return 0 after the end of a child's pipe.
+
+The step of `fork` was first at its `clone`, where glibc holds its own locks. Those made other threads wait, and 2 of 640 random programs disagreed with the independent enumerator. It now precedes them.
+
+Reusing the ID of a reaped child at once let `kill(id, 0)` succeed where Linux gives `ESRCH`. The IDs of the last 32 children are now exempt while enough thread numbers are free.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| `random_process_calls.c` against the real kernel | 2,000 sequences of about 190 calls agreed, after three corrections of the model. The tests run 100. |
+| `random_process_memory.c` in both executors | 96 seeds agreed |
+| Upstream root schedules | liburcu 9 of 9, libevent 3 of 3, marl 3 of 3, libzmq and Abseil 1 each. mimalloc's `test-fork` did not finish in 60 s. |
+
+liburcu's `test_urcu_fork` has 1,111 forks, and its root takes about 40 s of CPU time.
+
+With `-DKILLS_WRITER`, Heddle found **a bug in LMDB** 0.9.90, in 21 of 493 schedules. A process is killed in `mdb_env_open` after it has reset the transaction ID in the lock file.
+One that has waited for its lock then reads the older snapshot, and misses a committed key. `lmdb_kill_during_open.c` reproduces that on the real kernel. It has not been reported upstream.

@@ -1,9 +1,9 @@
 // A leader sends kEntryCount entries to two followers, which log and acknowledge each. The replicas
-// are processes, or threads with -DUSES_THREADS, which Heddle can run. With any argument, each
-// follower process prints the size of the pages that it no longer shares with the leader.
+// are processes, or threads with -DUSES_THREADS. With any argument, each follower process prints
+// the size of the pages that it no longer shares with the leader.
 //
 //   gcc -O2 replicas.c -o replicas && perf stat -r 200 -e task-clock ./replicas
-//   heddle-cc -O2 -DUSES_THREADS replicas.c -o replica_threads && heddle run -- ./replica_threads
+//   heddle-cc -O2 replicas.c -o replicas && heddle run -- ./replicas
 
 #include <assert.h>
 #include <pthread.h>
