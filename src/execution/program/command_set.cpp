@@ -16,7 +16,7 @@
 namespace heddle {
 namespace {
 
-// docs/users/commands.md has the same list.
+// docs/users/shell-commands.md has the same list.
 constexpr const char* kDefaultCommandNames =
     "[ addr2line awk base64 basename bash cat chgrp chmod chown cksum cmp comm cp cut date dd diff "
     "dirname du echo egrep env expand expr fallocate false fgrep find fold grep gunzip gzip head "
