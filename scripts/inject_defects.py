@@ -61,6 +61,9 @@ def build_mutant(defect: dict[str, str], target: str, output_path: Path) -> None
 
     commands = subprocess.check_output(["ninja", "-t", "commands", target], cwd=BUILD_DIRECTORY)
     linker, *arguments = shlex.split(commands.decode().splitlines()[-1].split("&&")[1])
+    # The unity file of a unit test also has the tests, which must not be registered twice.
+    original_object = command[command.index("-o") + 1]
+    arguments = [argument for argument in arguments if argument != original_object]
     arguments.append("-Wl,--allow-multiple-definition")  # The first definition is the mutant's.
     run_compiler([linker, str(object_path), *arguments], output_path)
 
