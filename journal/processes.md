@@ -82,6 +82,21 @@ A memory file would also be shared with the children that `replay` forks.
 | `exec` | A real one, but `address_layout.h` needs the executor as its tracer. | Restores initial pages. Another executable is the hardest part. |
 | One process | No cost | No cost, if another `Machine` takes over at the first `fork`. |
 
+## Stage 1: commands
+
+This is the comparison before commands were built; their own entry has the final choice.
+
+Debian 12's `sh -c 'rm -f base.log srv*.log 2> /dev/null'` takes 1.8 ms and 195 system calls. dash expands the pattern, calls `vfork`, and executes `rm`; it does so even for a single command.
+Pipelines and `tar z` use `fork`. Six traced commands (`rm` twice, `mkdir -p`, `cp -R`, `ls -l | wc -l`, `tar zcf`) make 52 different calls. Apart from those of process start-up, processes and signal return,
+the guest lacks only `getxattr` and `lgetxattr`. `sh`, `rm`, `cp`, `ls` and `mkdir` have 588 KiB, and need four libraries besides libc.
+
+| Option | Verdict |
+|---|---|
+| A shell and `rm`, `mkdir`, `cp` and `ls` written into the guest | The smallest, memoized at no cost, and enough for NuRaft. But each option and message is a reimplementation, and any other command stays blocked. |
+| Real commands in a real directory | The [sandbox](sandbox.md) permits no writes and has no mount namespace for `/tmp`. Directory order, times and inode numbers would depend on the worker. |
+| Commands as processes of design B | The least code in the end, but it needs all of stage 3 first. |
+| Real commands with the runtime preloaded, on an image of the files | Planned. It reuses the kernel model, the sandbox and the crash image, and is deterministic for the same reasons. |
+
 ## Where the implementation is simpler than the plan
 
 | Plan | Built | Reason |
