@@ -67,6 +67,9 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Checking array indexes](array-indexes.md)
 - [A kernel model in the guest](kernel-model.md)
 - [Programs of several processes](processes.md)
+- [Commands as a dialogue with the kernel model](commands.md)
+- [Exec by ordinary writes](exec.md)
+- [Slow time for servers whose work is finite](slow-time.md)
 - [Faults and recovery runs](faults-and-recovery.md)
 - [The leak check](leak-check.md)
 - [Ordering, torn reads and faults in files](file-order-and-faults.md)
