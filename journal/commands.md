@@ -48,7 +48,7 @@ The clock is that of the files, in ticks of 4 ms, plus a microsecond for each re
 | Once, before the threads | 4.1 ms | 8,300 | 0.16 to 0.38 s | 19 to 45 µs | 4.7 ms |
 | In each thread | 8.9 ms | 10,372 | 0.41 to 0.69 s | 40 to 66 µs | 7.2 ms |
 
-A program that imports `system` or `popen` gets about 15 MB of tools and libraries. `heddle replay` of its root took 300 ms of CPU time instead of 150 ms, whether or not it ran a command.
+A program that imports `system` or `popen` gets about 16 MB of tools and libraries. `heddle replay` of its root took 300 ms of CPU time instead of 150 ms, whether or not it ran a command.
 That is why an import of `exec` alone ships nothing: GoogleTest and libuv have one.
 
 A traced process is slow: about 100 calls for its start, each with two stops. A script of about 90 processes took 1.4 s on the loaded machine. A filter with `SECCOMP_RET_TRACE` would halve the stops; it was not tried.

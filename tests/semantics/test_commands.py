@@ -46,6 +46,7 @@ SCRIPTS = {
         "kill $$",
         "trap 'echo trapped' USR1; kill -USR1 $$; echo after",
         "sleep 100 & kill -9 $!; wait $! 2> /dev/null; echo $?",
+        "timeout 0.05 sleep 100; echo $?; timeout 100 sh -c 'exit 4'",
         "sleep 0.02 & sleep 0.01 & wait; echo waited",
         "printf '#!/bin/sh -e\\necho $0 $1\\n' > s; ./s; chmod +x s; ./s 1; echo echo 2 > s; ./s",
     ],
@@ -125,6 +126,7 @@ def test_command_changes_no_real_file(client, tmp_path):
         ("cat /opt/heddle-test/data", "a file outside the sandbox"),
         ("ldd --version", "the undeclared command ldd (name it in `commands`)"),
         ("cp /bin/true copy; ./copy", "the undeclared executable ./copy"),
+        ("kill 0", "a signal to the program's process group"),
         ("kill $PPID", "a process outside the command"),
         ("while :; do sleep 9 & done", "more than 64 processes"),
         ("while :; do :; done", "more CPU time than step_cpu_limit_ms"),
@@ -155,6 +157,13 @@ def test_declared_command_is_shipped(client, tmp_path):
     assert "by-path" in replay.stdout
     export = client.run_command("export", run.run_id, tmp_path / "export", exit_codes=(0,))
     assert f"--command={tmp_path}/export/commands/tool" in export.stdout
+
+
+def test_executable_input_file_is_a_command(client, tmp_path):
+    text = '#include <stdio.h>\nint main(void) { return puts("text") < 0; }\n'
+    shutil.copy(compile_text(text, "tool.c", instrument=False), tmp_path / "tool")
+    program = run_commands(client, tmp_path, "./tool", options={"files": ["tool"]})
+    assert get_output(program) == "text\nstatus of command 1: 0\n"
 
 
 def test_worker_runs_the_shipped_command(tmp_path):

@@ -1,5 +1,6 @@
 """exec and posix_spawn: agreement with the real kernel, death tests and declared executables."""
 
+import shutil
 import subprocess
 
 import pytest
@@ -135,6 +136,12 @@ def test_each_executable_initializes_and_binds_its_own_libraries(client, tmp_pat
     (bug,) = run.get_program()["bugs"]
     assert bug["kind"] == "exit_code"
     assert bug["output"].split() == ["only_parent", "shared", "only_child", "shared"]
+
+
+def test_executable_input_file_can_be_executed(client, tmp_path):
+    shutil.copy(compile_text("int main() {}", "child.cpp"), tmp_path / "child")
+    entry = {"command": [compile_text(SPAWNING_PARENT, "parent.cpp")], "files": ["child"]}
+    assert list_bug_kinds(explore_with_both_executors(client, tmp_path, entry)) == []
 
 
 def test_child_executable_runs_a_command(client, tmp_path):

@@ -36,6 +36,13 @@ constexpr uint64_t kRealCalls[] = {
     SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_rt_sigpending,
     SYS_sigaltstack,  SYS_exit,           SYS_exit_group};
 
+// Returns nanoseconds, of at most 136 years.
+int64_t convert_duration(const timespec& time) {
+  constexpr int64_t kMaxSeconds = int64_t{1} << 32;
+  if (time.tv_sec < 0 || time.tv_nsec < 0 || time.tv_nsec >= kSecondNs) throw CallError{EINVAL};
+  return std::min(time.tv_sec, kMaxSeconds) * kSecondNs + time.tv_nsec;
+}
+
 std::vector<std::string> read_text_array(const TracedProcess& process, uint64_t address,
                                          size_t& total_size) {
   std::vector<std::string> texts;
@@ -89,6 +96,8 @@ CallOutcome ProcessTree::serve_call(TracedProcess& process) {
     case SYS_wait4:
       return wait_for_child(process);
     case SYS_kill:
+      if (first == 0) return send_group_signal(process, process.get_int_argument(1));
+      [[fallthrough]];
     case SYS_tkill:
       return send_signal(process, first, process.get_int_argument(1));
     case SYS_tgkill:
@@ -108,8 +117,23 @@ CallOutcome ProcessTree::serve_call(TracedProcess& process) {
       return process.id;
     case SYS_getppid:
       return process.parent_id;
+    case SYS_setpgid:
+      if (first != 0 || process.get_int_argument(1) != 0) break;
+      process.group_id = process.id;
+      return 0;
+    case SYS_timer_create: {  // timeout needs one timer, with SIGALRM.
+      const auto event = process.read_value<sigevent>(get_argument(1));
+      if (event.sigev_notify != SIGEV_SIGNAL || event.sigev_signo != SIGALRM ||
+          std::exchange(process.has_timer, true))
+        break;
+      process.write_value(get_argument(2), 0);
+      return 0;
+    }
+    case SYS_timer_settime:
+      return set_alarm(process);
     case SYS_getpgrp:
     case SYS_getpgid:
+      return process.group_id;
     case SYS_getsid:
       return start_.parent_id;
     case SYS_getgroups:
@@ -337,16 +361,36 @@ int64_t ProcessTree::send_signal(const TracedProcess& sender, int target_id, int
   return 0;
 }
 
+// The sender is last, since the signal may end it.
+int64_t ProcessTree::send_group_signal(const TracedProcess& sender, int signal) {
+  if (sender.group_id == start_.parent_id)
+    throw CommandRefusal{"a signal to the program's process group"};
+  for (const TracedProcess& member : processes_) {
+    if (member.group_id == sender.group_id && &member != &sender)
+      send_signal(sender, member.id, signal);
+  }
+  return send_signal(sender, sender.id, signal);
+}
+
+int64_t ProcessTree::set_alarm(TracedProcess& process) const {
+  const auto [interval, duration] = process.read_value<itimerspec>(process.get_argument(2));
+  if (process.get_int_argument(1) != 0 || process.get_argument(3) != 0 ||
+      convert_duration(interval) != 0) {
+    throw CommandRefusal{"a periodic or absolute timer"};
+  }
+  process.alarm_time_ns.reset();
+  if (const int64_t duration_ns = convert_duration(duration))
+    process.alarm_time_ns = slept_time_ns_ + duration_ns;
+  return 0;
+}
+
 // The argument after the duration receives the remaining time.
 CallOutcome ProcessTree::sleep_process(TracedProcess& process, size_t duration_index,
                                        bool is_absolute) {
-  constexpr int64_t kMaxSeconds = int64_t{1} << 32;
   std::optional<uint64_t>& wake_time_ns = process.call->wake_time_ns;
   if (!wake_time_ns) {
     const auto time = process.read_value<timespec>(process.get_argument(duration_index));
-    if (time.tv_sec < 0 || time.tv_nsec < 0 || time.tv_nsec >= kSecondNs) return -EINVAL;
-    const int64_t duration_ns = std::min(time.tv_sec, kMaxSeconds) * kSecondNs + time.tv_nsec -
-                                (is_absolute ? read_time_ns() : 0);
+    const int64_t duration_ns = convert_duration(time) - (is_absolute ? read_time_ns() : 0);
     wake_time_ns = slept_time_ns_ + std::max<int64_t>(duration_ns, 0);
   }
   if (*wake_time_ns <= slept_time_ns_) return 0;

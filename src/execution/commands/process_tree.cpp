@@ -108,7 +108,8 @@ void ProcessTree::start_first_process(const CommandLaunch& launch) {
   next_process_id_ = start_.process_id + 1;
   random_engine_.seed(start_.process_id);
   InheritedState state{.working_directory = model_.adopt_file(runtime_api::kFirstCommandFile),
-                       .umask = start_.umask};
+                       .umask = start_.umask,
+                       .group_id = start_.parent_id};
   int model_descriptor = runtime_api::kFirstCommandFile;
   for (const int number : launch.descriptors) {
     state.descriptors[number] = {model_.adopt_file(++model_descriptor)};
@@ -249,6 +250,8 @@ void ProcessTree::wait_for_change() {
   std::string entries;
   uint64_t timeout_ns = UINT64_MAX;
   for (const TracedProcess& process : processes_) {
+    if (process.alarm_time_ns)
+      timeout_ns = std::min(timeout_ns, *process.alarm_time_ns - slept_time_ns_);
     if (!process.call) continue;
     entries += view_poll_entries(process.call->awaited_files);
     if (const std::optional<uint64_t> time_ns = process.call->wake_time_ns) {
@@ -263,6 +266,11 @@ void ProcessTree::wait_for_change() {
               ModelRequest(ModelRequest::Kind::kWait).add_number(timeout_ns).add_input(entries))
           .result;
   if (timeout_ns != UINT64_MAX) slept_time_ns_ += timeout_ns - std::min(timeout_ns, remaining_ns);
+  for (TracedProcess& process : processes_) {
+    if (!process.alarm_time_ns || *process.alarm_time_ns > slept_time_ns_) continue;
+    process.alarm_time_ns.reset();
+    send_signal(process, process.id, SIGALRM);
+  }
 }
 
 void ProcessTree::reap_process(TracedProcess& process) {
@@ -275,6 +283,7 @@ void ProcessTree::reap_process(TracedProcess& process) {
   process.wait_status = status & ~WCOREFLAG;
   static_cast<InheritedState&>(process) = {};
   process.call.reset();
+  process.alarm_time_ns.reset();
   if (process.id == start_.process_id) first_status_ = process.wait_status;
   if (TracedProcess* parent = find_process(process.parent_id)) parent->may_have_signal = true;
   release_vfork_parent(process);

@@ -80,6 +80,8 @@ class ProcessTree {
   int64_t execute_file(TracedProcess& process);
   CallOutcome wait_for_child(TracedProcess& parent);
   int64_t send_signal(const TracedProcess& sender, int target_id, int signal);
+  int64_t send_group_signal(const TracedProcess& sender, int signal);
+  int64_t set_alarm(TracedProcess& process) const;
   CallOutcome sleep_process(TracedProcess& process, size_t duration_index, bool is_absolute);
   CallOutcome poll_descriptors(TracedProcess& process);
   int64_t read_time_ns();

@@ -30,6 +30,7 @@ struct InheritedState {
   std::map<int, ProcessDescriptor> descriptors;
   ModelFile working_directory;
   uint32_t umask = 0;
+  int group_id = 0;
   uint64_t next_mapping_address = 0;
   uint64_t mapped_bytes = 0;
 };
@@ -87,6 +88,8 @@ struct TracedProcess : InheritedState {
   int vfork_child_id = 0;          // It does not run while that child shares its memory.
   double cpu_seconds = 0;          // Once it has ended; with `child_cpu_seconds`.
   double child_cpu_seconds = 0;
+  std::optional<uint64_t> alarm_time_ns;
+  bool has_timer = false;
   bool may_have_signal = false;
   bool was_killed = false;  // By a SIGKILL of the command.
 };

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/text.h"
 #include "execution/program/elf_file.h"
+#include "execution/program/input_files.h"
 #include "execution/program/shared_libraries.h"
 
 namespace heddle {
@@ -18,12 +19,12 @@ namespace {
 
 // docs/users/shell-commands.md has the same list.
 constexpr const char* kDefaultCommandNames =
-    "[ addr2line awk base64 basename bash cat chgrp chmod chown cksum cmp comm cp cut date dd diff "
-    "dirname du echo egrep env expand expr fallocate false fgrep find fold grep gunzip gzip head "
-    "hostname id install join link ln ls md5sum mkdir mktemp mv nl nproc od paste printenv printf "
-    "pwd readlink realpath rev rm rmdir sed seq sh sha1sum sha256sum sha512sum shuf sleep sort "
-    "split stat sync tac tail tar tee test touch tr true truncate uname uniq unlink wc which "
-    "whoami xargs yes zcat";
+    "[ addr2line awk base64 basename bash bzip2 cat chgrp chmod chown cksum cmp comm cp csplit cut "
+    "dash date dd diff dirname du echo egrep env expand expr fallocate false fgrep find flock fold "
+    "grep gunzip gzip head hexdump hostname id install join link ln ls md5sum mkdir mktemp mv nl "
+    "nproc numfmt od paste printenv printf pwd readlink realpath rev rm rmdir sed seq sh sha1sum "
+    "sha256sum sha512sum shred shuf sleep sort split stat sum sync tac tail tar tee test timeout "
+    "touch tr true truncate tsort uname uniq unlink wc which whoami xargs xz yes zcat";
 constexpr const char* kSystemCommandPath = "/usr/bin:/bin";
 
 std::vector<std::string> split_text(const std::string& text, char separator) {
@@ -154,6 +155,26 @@ std::vector<std::filesystem::path> find_declared_commands(const ProgramSource& s
                         : source.base_directory / text);
     if (!std::filesystem::is_regular_file(paths.back())) {
       reject_command(text, "was not found; install it, or correct its name or path");
+    }
+  }
+  return paths;
+}
+
+std::vector<std::filesystem::path> find_input_executables(const ProgramSource& source,
+                                                          const std::vector<ProgramFile>& inputs) {
+  std::vector<std::filesystem::path> paths;
+  for (const ProgramFile& input : inputs) {
+    const std::filesystem::path name = input.name;
+    if (!S_ISREG(input.mode) || (input.mode & S_IXUSR) == 0 ||
+        std::ranges::binary_search(inputs, name.parent_path().string(), {}, &ProgramFile::name)) {
+      continue;
+    }
+    const std::filesystem::path path = find_input_source(source, name);
+    try {
+      if (path.filename() == name.filename() && !ElfFile(path).get_interpreter().empty())
+        paths.push_back(path);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kInvalidInput) throw;  // Otherwise it is a script or data.
     }
   }
   return paths;

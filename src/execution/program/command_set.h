@@ -14,6 +14,10 @@ using FileAdder =
 // Returns the paths of ProgramSource::commands. Throws kInvalidInput if one is missing.
 std::vector<std::filesystem::path> find_declared_commands(const ProgramSource& source);
 
+// Returns the dynamically linked executables among `inputs`, apart from the entries of directories.
+std::vector<std::filesystem::path> find_input_executables(const ProgramSource& source,
+                                                          const std::vector<ProgramFile>& inputs);
+
 // Whether `path` is an ELF file that itself links the Heddle runtime.
 bool links_runtime(const std::filesystem::path& path);
 

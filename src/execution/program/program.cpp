@@ -193,17 +193,29 @@ class ProgramLoader {
     for (const SharedLibrary& library : libraries) add_library(library);
   }
 
+  bool imports_any(std::initializer_list<std::string_view> names) const {
+    return std::ranges::any_of(binaries_, [&](const NamedBinary& binary) {
+      const std::vector<std::string_view>& imports = binary.file.get_imported_names();
+      return std::ranges::find_first_of(imports, names) != imports.end();
+    });
+  }
+
   void add_commands() {
     std::vector<fs::path> paths;
     for (const fs::path& path : find_declared_commands(source_)) {
       links_runtime(path) ? add_child_executable(path) : paths.push_back(path);
     }
-    const auto runs_commands = [](const NamedBinary& binary) {
-      return std::ranges::any_of(binary.file.get_imported_names(), [](std::string_view name) {
-        return name == "system" || name == "popen";
-      });
-    };
-    if (paths.empty() && std::ranges::none_of(binaries_, runs_commands)) return;
+    std::vector<fs::path> input_paths;
+    for (const fs::path& path : find_input_executables(source_, program_.manifest.input_files)) {
+      if (!links_runtime(path)) {
+        input_paths.push_back(path);
+      } else if (imports_any({"execl", "execle", "execlp", "execv", "execve", "execvp", "execvpe",
+                              "posix_spawn", "posix_spawnp"})) {
+        add_child_executable(path);
+      }
+    }
+    if (paths.empty() && !imports_any({"system", "popen"})) return;
+    std::ranges::copy(input_paths, std::back_inserter(paths));
     program_.manifest.commands =
         collect_commands(source_, paths, std::bind_front(&ProgramLoader::add_file, this));
   }
