@@ -56,7 +56,7 @@ range from 9.1 to 13.6 million.
 Release e4369ce timed the probes, which gave 1 to 5.3 times the CPU time of a complete run on 8 cores.
 Consecutive probes share almost no prefix, so each restores and executes more than a worker does, and
 the one-time translation was multiplied by the tree's size. The cost now comes from short walks, in
-CPU time, with the warm-up counted once per core. [The manual](../docs/users/estimation.md#accuracy) has the result.
+CPU time, with the warm-up counted once per core. [The last section](#accuracy-at-f769291) has the result.
 
 That leaves programs whose segment cache fills over minutes. On 8 cores, `log_append` runs 209
 schedules/s in its first 3% and averages 5.8 core-ms, about 1,400/s. No measurement of a few seconds
@@ -76,3 +76,15 @@ were 4 long. Extrapolating the walks' trend was rejected, since there is no tren
 The estimator now runs a random schedule's neighbours, in which one entry is a step later, and then
 times the schedule itself. It misses the cache about as often as it would in a run. In the unit test's
 model, where groups of four steps are equivalent, at least 18 of 20 seeds are within a factor of two.
+
+## Accuracy at f769291
+
+`bench/estimate_accuracy.py --jobs N` divides each estimate by the result of a complete run. For the
+12 programs of `examples/bench.toml`, once each with 2 cores of an AMD EPYC VM, at commit f769291, which had
+[earlier rules and a faulty GCC plugin](../CHANGELOG.md#release-e407710):
+
+| Estimate | Ratio |
+|---|---|
+| Schedule count | 0.94 to 1.01 |
+| Core time of `log_append` | 0.43 |
+| Core time of the other eleven | 0.78 to 1.58 |

@@ -70,3 +70,14 @@ have been written past its lane. This was found by reading; `shared_store_test` 
 
 After the fixes, 42 seeds of `random_memory.c` gave identical records without a defect, with a data race and with
 a use after free, and 80 seeds of `test_random_races.py` agreed with the oracle.
+
+## Long comparisons of earlier releases
+
+At commit d87c889, `test_random_*.py`, `test_equivalent_schedules.py` and `test_sequential_programs.py` pass with 24 batches, which is over 2,000 programs.
+At commit f264df3, the five correct suites of `examples/` ran for 15 s with 8 jobs under `replay`, under `auto`, and under `auto` with `HEDDLE_JOB_MEMORY_MIB=8`.
+The 1,720 and 1,565 records that the latter two had in common with `replay` were identical, as were the 123,158 that they had in common with each other.
+
+At commit 00f6191, complete runs of `examples/bench.toml` with each executor also gave identical output of
+`heddle schedules --format json`, for all 349,894 schedules. The replay takes 13 core-hours.
+
+Up to release c361bf4, the GCC plugin could [miscompile](../CHANGELOG.md#release-e407710) a program, and commits before df96f13 had earlier scheduling rules.

@@ -134,3 +134,102 @@ at the same point of each iteration, with the lock held. `spinner_holds_spin_loc
   spurious failure. Reusing the numbers of ended threads would break their definition as creation order.
 
 `docs/users/support.md` has the other limits.
+
+## Third-party libraries under rules version 4 or earlier
+
+The [library tests](../docs/contributors/validation.md#third-party-libraries), built with GCC at `-O2` and explored at bound 2. Up to release c361bf4, the GCC plugin could [miscompile](../CHANGELOG.md#release-e407710) a program, and commits before df96f13 had earlier scheduling rules.
+
+| Library | Schedules | Verdict |
+|---|---|---|
+| moodycamel `ConcurrentQueue` | 935 | No bug |
+| moodycamel `BlockingConcurrentQueue` | 233 | No bug |
+| moodycamel `ReaderWriterQueue` | 1,138 | No bug |
+| Boost.Lockfree `spsc_queue` | 131 | No bug |
+| Boost.Lockfree `queue` | 659 | No bug |
+| Boost.Lockfree `stack`, both threads push and pop | 285 | Data races |
+| xenium queue with hazard pointers | 4,123 | No bug |
+| xenium set with epochs | 343 | No bug |
+| `atomic_queue::AtomicQueue2` | 317 | No bug |
+| libcds `VyukovMPMCCycleQueue` | 397 | No bug |
+| libcds `MSQueue` with hazard pointers | 122 | Refused by default; no bug with `allow_uninstrumented` |
+| GoogleTest, a correct case | 96 | No bug |
+| GoogleTest, a lost update | 32 | The failed expectation, with 1 preemption |
+| Concurrency Kit's spin lock and ring | 38 and 52 | No bug |
+| liburcu | | Refused, with the names of its shared library's functions |
+
+## SCTBench at 00f6191
+
+All 53 programs in `benchmarks/concurrent-software-benchmarks` of
+[SCTBench](https://github.com/mc-imperial/sctbench) (commit `d59ab26`), unmodified, with Heddle at
+commit 00f6191:
+
+```sh
+heddle-cc -O0 -pthread NAME.c -o NAME && heddle run [--max-switches N] -- ./NAME
+```
+
+All 29 buggy programs are reported. Of the 24 correct ones, 20 pass and 4 have a real data race, which
+SCTBench does not count as a bug. Runs are at bound 2. "Preemptions" is the fewest that the first
+finding needs.
+
+| Program | `max_switches` | Schedules | Findings | Preemptions |
+|---|---|---|---|---|
+| `account_bad` | | 216 | assertion | 1 |
+| `account_ok` | | 218 | none | |
+| `arithmetic_prog_bad` | | 198 | assertion | 0 |
+| `arithmetic_prog_ok` | | 286 | none | |
+| `bluetooth_driver_bad` | | 8 | assertion, data race | 1 |
+| `carter01_bad` | | 12,812 | deadlock | 1 |
+| `circular_buffer_bad` | | 424 | assertion | 1 |
+| `circular_buffer_ok` | | 460 | none | |
+| `deadlock01_bad` | | 59 | deadlock | 1 |
+| `din_phil2_sat` | | 85 | assertion, data race | 0 |
+| `din_phil2_unsat` | | 85 | none | |
+| `din_phil3_sat` | | 3,684 | assertion, data race | 0 |
+| `din_phil3_unsat` | | 3,684 | none | |
+| `din_phil4_sat` | 2 | 1,256 | assertion, data race | 0 |
+| `din_phil4_unsat` | 2 | 1,256 | none | |
+| `din_phil5_sat` | 2 | 5,395 | assertion | 0 |
+| `din_phil5_unsat` | 2 | 3,576 | none | |
+| `din_phil6_sat` | 2 | 12,350 | assertion | 0 |
+| `din_phil6_unsat` | 2 | 8,196 | none | |
+| `din_phil7_sat` | 2 | 2,164 | deadlock | 0 |
+| `din_phil7_unsat` | 2 | 16,290 | none | |
+| `fanger01_ok` | 2 | 3,158 | none | |
+| `fsbench_bad` | 1 | 2,640 | assertion | 0 |
+| `fsbench_ok` | 1 | 2,432 | none | |
+| `indexer_ok` | 1 | 3,147 | data race | 0 |
+| `lazy01_bad` | | 609 | assertion | 0 |
+| `lazy01_ok` | | 619 | none | |
+| `micro_10_ok` | 2 | 1,541 | data race | 1 |
+| `micro_2_ok` | | 7 | data race | 1 |
+| `micro_3_ok` | | 36 | data race | 1 |
+| `phase01_bad` | | 50 | deadlock | 0 |
+| `phase01_ok` | | 227 | none | |
+| `queue_bad` | | 3,218 | assertion | 1 |
+| `queue_ok` | | 25 | none | |
+| `reorder_10_bad` | 2 | 8,131 | data race | 0 |
+| `reorder_20_bad` | 1 | 571 | data race | 0 |
+| `reorder_3_bad` | | 40 | data race | 0 |
+| `reorder_4_bad` | | 400 | data race | 0 |
+| `reorder_5_bad` | 2 | 366 | data race | 0 |
+| `stack_bad` | | 808 | assertion | 1 |
+| `stack_ok` | | 880 | none | |
+| `stateful01_ok` | | 60 | none | |
+| `stateful06_ok` | | 2,950 | none | |
+| `stateful20_ok` | | 171,298 | none | |
+| `sync01_bad` | | 18 | deadlock | 0 |
+| `sync01_ok` | | 51 | none | |
+| `sync02_bad` | | 46 | deadlock | 0 |
+| `sync02_ok` | | 3,870 | none | |
+| `token_ring_bad` | | 2,274 | assertion | 1 |
+| `twostage_100_bad` | 1 | 34,651 | assertion, data race | 1 |
+| `twostage_bad` | | 58 | assertion | 1 |
+| `wronglock_3_bad` | 2 | 411 | data race | 0 |
+| `wronglock_bad` | 2 | 9,108 | data race | 0 |
+
+- `reorder_*` and `wronglock_*` fail their assertion only if a thread is interrupted between two plain
+  accesses. Heddle does not switch there, and reports the race between those accesses.
+- `twostage_100_bad` also reads `data1Value` under the wrong mutex, which is a race with several writers.
+- `din_phil7_sat` locks one mutex twice, so it deadlocks before its assertion.
+- `micro_*_ok` increment a global variable without synchronization. In `indexer_ok`, main overwrites
+  the argument that a new thread reads.

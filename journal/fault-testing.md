@@ -99,3 +99,36 @@ and a node could delete a file between `fallocate` and the assertion that its di
   leases ended without a chunk. A coordinator truncated the leases of every pass that it considered closed, and only a
   leader closes a pass with blocked ranges, so a former leader can end the new leader's retries forever. With truncation
   limited to dropped and postponed passes, all seeds pass.
+
+## Throughput after a death
+
+```
+sudo scripts/run_faults.sh failover_benchmark build/failover --workers 4
+```
+
+One run of release 27a20d6 on a 32-core AMD EPYC VM: four workers of one core each explore 400 short programs. The table
+has seven windows of 2 s after each death, relative to the 6 s before it. A dead host, unlike a dead
+process, resets no connection. In all four trials without a fault, the rate of schedules is also a quarter
+lower from the second window to the fourth or fifth, so the time that the cores spend executing is
+the better measure of a stall.
+
+| Death | Trials | Busy core time | Schedules |
+|---|---|---|---|
+| None | 4 | 97 to 106% | 66 to 105% |
+| Storage node, process | 2 | 99 to 106% | 70 to 109% |
+| Storage node, host | 2 | 99 to 108% | 74 to 112% |
+| Coordinator, first 4 s | 4 | 22 to 62% | 25 to 51% |
+| Coordinator, after 4 s | 4 | 97 to 104% | 67 to 109% |
+
+## Long runs at d87c889
+
+Seeds 1 to 10,000 of the simulation passed. They contained 627,000 faults, 1.6 million acknowledged chunks and 476,000 answers.
+
+At commit d87c889, `run_faults.sh random build/random --seconds 1800 --workers 4 --heavy-load` passed on 16 cores of a saturated VM: 203 faults, 875 submissions, 19.4 million schedules in final
+reports, 5,911 status answers and 119,633 acknowledgements. Its slowest refusal of a submission took 6.8 s. No fault hit a worker while it
+[shared segments](../docs/contributors/executors.md#shared-segments) with another, so the run does not test that.
+
+A second checker, written independently and not part of the repository, read 36 histories of that commit, with 2,049 runs, 36,739 commands and
+1,183 faults. It found no lost result and no wrong count or verdict. It flagged two events: a worker with a hung disk
+stalled a run, and a node exited with 4 because it started while `cluster rotate` was replacing its certificate.
+It did not check clock jumps, overload or nodes of several releases.

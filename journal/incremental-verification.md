@@ -69,3 +69,63 @@ In the first 1.6 s after a restart, most of a coordinator's CPU time goes to the
 
 With 600 workers sending a chunk every 30 ms, over 200 times a night's rate, `status` timed out on a
 32-core VM. The cause was not investigated.
+
+## The ledger under synthetic load at 00f6191
+
+These figures are synthetic: production workers with their own TLS connections compute the records of
+a model program instead of running one. All processes share one 32-core AMD EPYC VM and one disk:
+1,000 workers, 3 storage nodes, 2 coordinators and etcd. Each run has 50 programs of 40 threads. The
+figures are from single runs of commit 00f6191.
+
+```
+scripts/build.sh heddle heddle-cc load_generator
+bench/synthetic_load.py --rate 750000 --chunk-interval-ms 2000 --storage-fault --phase-seconds 12 --deadline 70s
+```
+
+| Phase | Seconds | Records/s | 99th percentile of acknowledgement |
+|---|---|---|---|
+| All nodes up | 12 | 747,000 | 24 ms |
+| One node killed | 12 | 760,000 | 28 ms |
+| It catches up | 3.8 | 782,000 | 20 ms |
+| It has caught up | 12 | 757,000 | 18 ms |
+| Whole run, with ramp-up and seal | 73.4 | 691,000 | 71 ms |
+
+Without a rate limit (`--chunk-interval-ms 300 --phase-seconds 5 --deadline 40s`) the workers saturate
+the cores. The ledger then takes 4.3 million records/s, with a 99th percentile of 1.3 s, and a storage
+node uses at most 1,094 MiB.
+
+## A synthetic night at 00f6191
+
+The load is [synthetic](#the-ledger-under-synthetic-load-at-00f6191): 600 workers and 50 programs, at 40 to
+55 times the record rate of a night. Memory and rebuild time grow with the number of chunks, and a
+night of 600 workers for 3.2 hours is projected to have 860,000. Each column is one run on a 32-core
+AMD EPYC VM at commit 00f6191, with the data directories (25 GB) on one disk.
+
+```
+bench/synthetic_load.py --workers 600 --threads 37 --rate 1800000 --chunk-interval-ms 60 \
+  --failover-at 490000000 --phase-seconds 3
+bench/synthetic_load.py --workers 600 --threads 38 --rate 2400000 --chunk-interval-ms 70 \
+  --storage-fault --failover-at 380000000 --phase-seconds 5 --deadline 220s
+```
+
+| | Complete run | Stopped by its deadline |
+|---|---|---|
+| Records | 535,969,100 | 520,967,718 |
+| Chunks | 875,042 | 627,912 |
+| Last result to sealed report | 1.2 s | 12.8 s |
+| `heddle status`, median | 0.10 s | 0.11 s |
+| `heddle status`, maximum outside the injected faults | 0.19 s | 0.23 s |
+| Coordinator killed, until status answers | 0.1 s | 0.2 s |
+| The same, just after the other coordinator started | 4.2 s | 3.3 s |
+| Both coordinators restarted, until status answers | 5.1 s | 4.3 s |
+| A restarted coordinator reads the run | 3.9 to 4.3 s | 2.7 to 3.6 s |
+| `heddle schedules` | 4.2 million lines/s | 4.1 million lines/s |
+| Peak memory of a coordinator | 430 MiB | 610 MiB |
+| Peak memory of a storage node | 519 MiB | 505 MiB |
+
+One program of 40 threads, cancelled at 1,003,912,512 records, was sealed in 15.9 s on that machine. The leader used at most 1,805 MiB, and the slowest of 438 calls of
+`heddle status` took 0.39 s. An empty storage node then caught up at 326 MiB/s. These are from one run of:
+
+```
+bench/synthetic_load.py --workers 28 --programs 1 --max-switches 3 --cancel-at 1000000000 --storage-fault
+```

@@ -26,7 +26,7 @@ the loop continue. The limit is then reached at the same instruction as without 
 A single step costs 14 µs on a virtual machine, where I had guessed 3. So the probe gets 2 instructions
 per millisecond of the step so far, at 32 ms, 128 ms, 512 ms and so on. By calculation that is under 4%
 of a long step, and nothing for a step below 32 ms. A hanging schedule costs about 57 ms more than a
-passing one under `replay`; `docs/contributors/validation.md` has the table. A run that does no work at all and takes
+passing one under `replay`. A run that does no work at all and takes
 50 ms in total is still tripled.
 
 ## What failed

@@ -6,7 +6,7 @@ All measured figures are from one cluster of 1,000 virtual machines, and each fr
 Three storage nodes with etcd and two coordinators had four cores each, and were
 [deployed](../docs/operators/deployment.md#a-cluster-on-several-hosts) with `heddle cluster init`. Traffic went through tunnels that use the
 machines' cores. The nodes ran commit 021bbac, except where a later commit is named. Those commits had
-[earlier rules and a faulty GCC plugin](../docs/contributors/validation.md), so today's programs and counts differ.
+[earlier rules and a faulty GCC plugin](../CHANGELOG.md#release-e407710), so today's programs and counts differ.
 
 ## A whole night
 

@@ -97,3 +97,7 @@ every fence makes all earlier stores visible.
 A history ended at an access of another size, which missed store buffering between a word and its half. One history per group of
 overlapping cells would have lost store buffering between the two halves. The histories are instead merged when the size changes. The copies point to
 their originals, so a read through one size limits later reads through another.
+
+## Random litmus tests at f769291
+
+With `HEDDLE_RANDOM_BATCH_COUNT=100`, `test_litmus_outcomes.py` ran 2,000 random programs. Heddle reached no forbidden outcome, and missed no required one.
