@@ -25,6 +25,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Thread representation](thread-representation.md)
 - [Cache hits whose cost does not depend on the segment's size](constant-cost-hits.md)
 - [The cost of a miss](cheaper-misses.md)
+- [Misses wait for memory](memory-bound-misses.md)
 - [Reusing searches within a segment](search-loops.md)
 - [Hashes from other start values](affine-reductions.md)
 - [Cheaper steps](cheap-steps.md)
