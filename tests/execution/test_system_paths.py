@@ -48,6 +48,14 @@ def test_root_that_fails_after_an_absent_path_is_blocked(client, tmp_path):
     assert OPTIONAL_PATH in group["cause"] and "assertion failed" in group["cause"]
 
 
+def test_sample_that_fails_like_the_blocked_root_is_no_bug(client):
+    binary = compile_text(SOURCE.replace("join_thread(thread);", "join_thread(thread); abort();"))
+    run = client.read_report("sample", "--count=50", "--", binary, OPTIONAL_PATH, 0)
+    program = run.get_program()
+    assert program["bugs"] == []
+    assert OPTIONAL_PATH in program["blocked"][0]["cause"]
+
+
 @pytest.mark.parametrize(
     "path",
     [

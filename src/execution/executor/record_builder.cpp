@@ -315,9 +315,11 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
     return make_blocked_record(std::move(prefix), std::move(cause), result);
   }
 
-  if (prefix.empty() && !result.absent_paths.empty() && !result.findings.empty() &&
-      !is_memory_outcome(result.findings.front().kind) &&
+  // Samples also run if the root is blocked.
+  if ((prefix.empty() || root_fails_after_absent_path_) && !result.absent_paths.empty() &&
+      !result.findings.empty() && !is_memory_outcome(result.findings.front().kind) &&
       !result.findings.front().is_timing_assumption) {
+    root_fails_after_absent_path_ = true;
     std::string cause = describe_failure_after_absent_paths(result);
     return make_blocked_record(std::move(prefix), std::move(cause), result);
   }

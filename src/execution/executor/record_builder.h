@@ -67,6 +67,7 @@ class RecordBuilder {
   std::map<std::pair<runtime_api::Stack, uint64_t>, std::map<std::string, bool>> rule_matches_;
   std::map<runtime_api::Stack, std::string> locations_by_stack_;
   std::optional<uint8_t> root_approached_limits_;
+  bool root_fails_after_absent_path_ = false;
 };
 
 Record make_diverged_record(Prefix prefix, Divergence divergence);
