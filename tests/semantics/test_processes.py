@@ -209,3 +209,10 @@ def test_recovery_reads_the_buffered_output_of_each_process_once(client, tmp_pat
     run = explore_with_both_executors(client, tmp_path, entry)
     assert list_bug_kinds(run) == []
     assert any("crash" in schedule.prefix for schedule in run.list_schedules())
+
+
+def test_proc_entry_of_another_process_is_blocked(client, tmp_path):
+    body = 'if (fork() == 0) _exit(0); assert(access("/proc/1001/stat", F_OK) == 0);'
+    entry = {"command": [compile_text(CHILD_SOURCE.replace("BODY", body))]}
+    (group,) = explore_with_both_executors(client, tmp_path, entry).get_program()["blocked"]
+    assert "/proc/PID of another process: stat" in group["cause"]

@@ -66,8 +66,7 @@ constexpr NamedText kSystemFiles[] = {
 constexpr NamedText kLinks[] = {{"/dev/fd", "/proc/self/fd"},
                                 {"/dev/stdin", "/proc/self/fd/0"},
                                 {"/dev/stdout", "/proc/self/fd/1"},
-                                {"/dev/stderr", "/proc/self/fd/2"},
-                                {"/proc/1000", "self"}};
+                                {"/dev/stderr", "/proc/self/fd/2"}};
 
 constexpr std::pair<std::string_view, Device> kDevices[] = {
     {"/dev/null", Device::kNull},      {"/dev/zero", Device::kZero},

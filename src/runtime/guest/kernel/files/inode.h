@@ -81,6 +81,7 @@ struct Inode {
   Device device = Device::kNone;
   bool is_system_directory = false;  // A real machine would have more entries in it.
   bool has_useful_listing = false;   // Of such a directory: it has the entries that programs seek.
+  bool is_of_other_process = false;  // See process_directory.h.
   bool may_have_undeclared_entries = false;
   bool has_listed_undeclared_entry = false;
   Storage storage = Storage::kDisk;

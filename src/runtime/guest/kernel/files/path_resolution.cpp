@@ -11,6 +11,7 @@
 #include "runtime/guest/kernel/faults/durability.h"
 #include "runtime/guest/kernel/files/descriptor_directory.h"
 #include "runtime/guest/kernel/files/missing_files.h"
+#include "runtime/guest/kernel/files/process_directory.h"
 
 namespace heddle::runtime {
 namespace {
@@ -67,11 +68,14 @@ int walk_path(Inode* directory, std::string_view path, LastComponent mode, PathW
     remove_leading_slashes(path);
     const bool is_last = path.empty();
     const bool follows_link = has_slash || mode != LastComponent::kKeep;
-    result = {directory, find_component(*directory, name, follows_link), name, has_slash};
+    const std::optional<Inode*> process_entry = find_process_entry(*directory, name, follows_link);
+    result = {directory,
+              process_entry ? *process_entry : find_component(*directory, name, follows_link), name,
+              has_slash};
     if (is_last && has_slash && mode == LastComponent::kFollowToCreate && result.has_entry_name())
       return -EISDIR;
     if (name.size() > NAME_MAX) return -ENAMETOOLONG;
-    if (result.inode == nullptr) check_missing_entry(result, is_last, mode, walk);
+    if (result.inode == nullptr && !process_entry) check_missing_entry(result, is_last, mode, walk);
     if (result.inode == nullptr || (is_last && mode == LastComponent::kEntry)) continue;
     if (result.inode->is_link() && follows_link) {
       if (walk.remaining_link_count-- == 0) return -ELOOP;
