@@ -40,17 +40,6 @@ CASES = [
         body="RUN_THREADS(store_pair, fork_checker);",
     ),
     define_case(
-        "kill_during_write",
-        "a write to a file is one step",
-        definitions="""static char data[1 << 20];
-            static int file;
-            static void write_data(void) { assert(write(file, data, sizeof data) > 0); }""",
-        body="""file = creat("log", 0644);
-            kill(start_child(write_data), SIGKILL);
-            wait(NULL);
-            assert(lseek(file, 0, SEEK_END) % sizeof data == 0);""",
-    ),
-    define_case(
         "mapping_of_child",
         "the processes share one address space",
         definitions="""static void publish_mapping(void) {

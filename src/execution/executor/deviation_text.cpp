@@ -78,6 +78,10 @@ std::string describe_effect(const runtime_api::ScheduleResult& result,
                                          ? result.steps[deviation.step_index].operation
                                          : OperationKind::kConditionWait);
     case ChoiceKind::kShortTransfer:
+      if (deviation.step_index < result.steps.size() &&
+          result.steps[deviation.step_index].operation == OperationKind::kProcessExit) {
+        return "ends a pending write of the killed process at the first page boundary of the file";
+      }
       return deviation.newer_store_step == runtime_api::Deviation::kNoStep
                  ? "moves only 1,448 bytes of the stream"
                  : fmt::format("is a torn read, which sees only the first pages written by {}",

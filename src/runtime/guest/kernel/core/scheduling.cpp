@@ -97,6 +97,7 @@ extern "C" Word heddle_handle_interruption() {
   KernelThread& thread = get_kernel_thread();
   auto request = std::bit_cast<Request>(thread.interrupted_request);
   thread.is_interrupted = false;
+  thread.has_made_step = true;  // A kill during the handlers must not start the pending write.
   RequestHeader& header = request.header;
   if (std::exchange(thread.is_before_call, false)) {
     deliver_signals(0);

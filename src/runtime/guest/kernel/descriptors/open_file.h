@@ -151,4 +151,9 @@ void increment_event_counter(OpenFile& file);
 // F_GETPIPE_SZ and F_SETPIPE_SZ.
 int64_t control_pipe_size(OpenFile& file, int command, uint32_t size);
 
+// `call` is the pending call of a thread of the current process, which has been killed. Linux
+// checks for a fatal signal between the pages of a write to a file, so a deviation writes the first
+// one.
+void offer_partial_write(const SystemCall& call);
+
 }  // namespace heddle::runtime

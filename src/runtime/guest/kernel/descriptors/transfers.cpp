@@ -5,8 +5,10 @@
 #include <unistd.h>
 #include <algorithm>
 
+#include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/descriptors/open_file.h"
+#include "runtime/guest/kernel/files/inode.h"
 
 namespace heddle::runtime {
 namespace {
@@ -135,6 +137,33 @@ constexpr ModelledCall kTransferTable[] = {
 }  // namespace
 
 constinit const CallList kTransferCalls = kTransferTable;
+
+void offer_partial_write(const SystemCall& call) {
+  const bool has_offset = call.number == SYS_pwrite64 || call.number == SYS_pwritev;
+  const bool is_vector = call.number == SYS_writev || call.number == SYS_pwritev;
+  if (call.number != SYS_write && !has_offset && !is_vector) return;
+  const auto descriptor = static_cast<int>(call.arguments[0]);
+  OpenFile* file = find_file(descriptor);
+  if (file == nullptr || file->kind != FileKind::kFile || !file->is_writable() ||
+      (file->flags & O_DIRECT) != 0) {
+    return;
+  }
+  Transfer transfer;
+  transfer.is_checked = false;
+  if (has_offset) transfer.offset = static_cast<int64_t>(call.arguments[3]);
+  const iovec buffer{to_pointer(call.arguments[1]), call.arguments[2]};
+  if ((has_offset && transfer.offset < 0) ||
+      transfer.set_buffers(is_vector ? to_pointer<iovec>(call.arguments[1]) : &buffer,
+                           is_vector ? static_cast<uint32_t>(call.arguments[2]) : 1) != 0) {
+    return;
+  }
+  uint64_t begin = has_offset ? transfer.offset : file->offset;
+  if ((file->flags & O_APPEND) != 0) begin = file->inode->content.get_size();
+  const uint64_t size = kPageSize - begin % kPageSize;
+  if (transfer.get_remaining_size() <= size || !offer_deviation(ChoiceKind::kShortTransfer)) return;
+  transfer.limit_remaining_size(size);
+  run_transfer(descriptor, *file, transfer, true);
+}
 
 int check_direction(const OpenFile* file, int64_t offset, bool is_write) {
   if (file == nullptr) return -EBADF;

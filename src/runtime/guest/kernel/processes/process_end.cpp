@@ -25,6 +25,7 @@ void release_thread_files(ThreadId thread) {
 void reset_kernel_thread(KernelThread& thread) {
   thread.process = kNoProcess;
   thread.command_files = nullptr;
+  thread.current_call = nullptr;
   thread.pending_signals = thread.awaited_signals = 0;
   thread.saved_signal_mask.reset();
   thread.awaited_lock_owner.reset();
@@ -163,6 +164,11 @@ extern "C" [[noreturn]] void heddle_end_failed_process(int signal) {
   if (process.state == KernelProcess::State::kKilled) {
     current_thread_id = process.exit_thread;  // The thread may not have started.
     signal = process.wait_status;
+    for_each_process_thread(get_current_process(), [](ThreadId thread) {
+      const KernelThread& state = get_kernel_thread(thread);
+      if (state.current_call != nullptr && !state.has_made_step)
+        offer_partial_write(*state.current_call);
+    });
   } else if (signal != 0 && signal != SIGABRT &&
              process.signal_actions[signal][0] > to_address(SIG_IGN)) {
     refuse_feature("a signal handler (sigaction) for a fault in a child");
