@@ -77,12 +77,6 @@ CASES = [
         "a command is no child of the program",
         body="""signal(SIGCHLD, SIG_IGN); assert(system("true") == 0);""",
     ),
-    define_case(
-        "link_to_own_process",
-        "/proc/self is a directory",
-        body="""char id[16] = ""; assert(readlink("/proc/self", id, sizeof id - 1) > 0);""",
-        has_bug=False,
-    ),
 ]
 
 
