@@ -33,6 +33,8 @@ since the waiters of a contended lock do poll all the time; a change of any atom
 ## Still open
 
 - Memory grows by about 100 bytes per step before the batches, and for tests that only use mutexes. Three of SQLite's roots and two of Concurrency Kit's pass `memory_limit_mib`.
+  Reusing the replaced entries of the page histories took a loop of 4 million mutex steps from 667 to 297 MB of page faults, and one of atomic additions from 682 to 502 MB (one run each).
+  SQLite's accesses rarely replace an entry. Its growth is those entries and their masks in equal parts, and needs a compaction that drops the entries which newer ones cover together.
 - Time slices take at most a quarter of `max_steps`, so a watchdog of 60 s fires during a second of work. That blocks five roots of the fourteen projects.
 - Two roots of Concurrency Kit, two of liburcu and one of mimalloc still pass a step limit. Whether they end was not established.
 - A root runs twice, to confirm it.

@@ -89,5 +89,26 @@ In the simulation, 200 workers ran trees whose schedules take 2 s (three seeds b
 | Also reuse slow ancestors, and no chains of subtrees under 32 schedules | 48 to 54 s, 3,320 | 36 to 38 s, 3,250 |
 
 The first step alone gained nothing. The limit for chains is now 8, since 32 cost the tests of chains a fifth of their hits. The simulated executor runs the root for each range, and the
-real one does not, so a part of the gain is the model's. What remains is the seek: a piece at depth 4 first replays three ancestors, so the last pieces cannot be split.
-Sending the ancestors' records with a grant would remove that. It was not built, because that replay is what gives an executor the steps with which it checks the child for a divergence.
+real one does not, so a part of the gain is the model's. What remained was the seek: a piece at depth 4 first replays three ancestors, so the last pieces cannot be split.
+
+### Ancestors that travel with the pieces
+
+A split now sends the records of its slow ancestors, and the grant of each piece passes them on. An oracle that knew every record gave the bound first. Simulated, with two seeds each (three at a1b3f8c):
+
+| 200 workers, 2 s per schedule | 2,322 schedules, no `max_switches` | 2,586 schedules, `max_switches` 2 |
+|---|---|---|
+| a1b3f8c | 62 to 66 s, 3,380 executions | 39 to 43 s, 3,410 |
+| Pieces of one schedule alone | 54 to 56 s, 3,780 | 41 s, 3,400 to 3,540 |
+| The oracle alone | 47 to 50 s, 2,790 | 34 to 35 s, 2,910 |
+| Both | 35 to 36 s, 2,790 | 33 to 34 s, 2,910 |
+| As built | 35 to 37 s, 2,790 to 2,840 | 34 to 36 s, 2,910 to 2,930 |
+
+A cluster of local processes with `load_generator`'s 200 workers ran both builds at the same time, three times, on four loaded cores. The first tree took 76, 76 and 78 s before, and 51, 47 and 53 s after; in a further run, 6 s of that were the first download.
+The second took 53, 40 and 70 s before, and 34, 37 and 35 s after. The 24 s of a perfect division are not reached: each worker runs the root, the later passes repeat about 260 schedules, and the first three levels of the tree run one after another.
+
+A child is now compared with the steps of the root or of another ancestor that its own executor has run, as under the memoizer. The later passes still run each ancestor again.
+A chunk names the workers whose records it has. Without that, a faulty worker's record survived `resume --without-worker` in the chunks of others, and the run stayed incomplete.
+
+## The stress scripts
+
+At 78809d8, `many_distinct_bugs.py` gave a factor of 6.0, `large_input_file.py` 14 s at first and then 3.0 s, against 1.5 s without the file, `many_programs.py` 1.4 and 0.7 ms per program, and `status_with_divergence.py` no failure in 116 calls (one run each, four loaded cores).

@@ -49,8 +49,40 @@ one pair. So it was dropped.
 With the shared manifest, 20,000 cases took 51.7 s on one machine and 54.9 s on a cluster of local processes (one run of `bench/many_cases.py trivial-cases` at ba09c63,
 under `perf`). The cores are busy throughout, and half of their time is in the kernel. A case costs two runs of the framework's start and four of its end.
 
-`gtest_suite_deadline.py` of the stress scripts rounds its deadline down to whole seconds. Its 100 cases now take under 1.43 s on a fast machine, so it passes
-`--deadline 0s`, which is refused. `bench/many_cases.py equal-deadline` is the same check with milliseconds.
+## Fewer runs of the framework
+
+A profile by process (1,000 cases on four loaded cores, one run) gave 53 core-ms per case: 17 at submission, 15 for the worker's start of the framework, 19 for its four forks and ends, and 2 in Heddle's own processes.
+The start registers all cases of the binary, at 8 µs each, and no function had a tenth of it. A fork with its end had 585 page faults. So the gain had to come from fewer runs.
+
+| Option | Gain per case | Verdict |
+|---|---|---|
+| Keep the records of a tiny tree for its later passes | One end of four | Chosen. The memoizer would not run them again either |
+| Fork the submission's runs from one start, with the filter written over a placeholder | 17 to 6 ms | Chosen. That run gives no record, and a wrong fingerprint only costs the worker a second root |
+| The same on the worker | 11 ms, estimated | Not exact: nothing proves that the start has not used the filter's value |
+| Fork at the first read of the arguments | None for `TEST_P`, which registers after that | Not built |
+| Select the case by `GTEST_SHARD_INDEX`, which is read late | As the placeholder | It would change each case's command and identity |
+| Restore the checkpoint's memory in place of a fork | 9 ms, estimated | It needs the set of dirty pages, which Linux 6.1 cannot list for a sparse address space, or a third executor |
+| No second run of the root | 6 ms now | It is the only check of the start for nondeterminism |
+
+The placeholder is used only with GoogleTest's own `main`, since a program's `main` may act on the filter. A case that is skipped or does not start runs again with its real filter.
+A first version reused no start: its handler ran with the guest's system calls still intercepted, so each checkpoint ended after one case.
+
+`bench/many_cases.py trivial-cases --cases 8000` on 32 idle cores, in three alternating runs. The second option changes only the submission, and the first only the rest.
+
+| Seconds | a1b3f8c | b0f8a05 |
+|---|---|---|
+| One machine: the submission and the report | 6.6, 6.1, 6.0 | 4.3, 4.3, 4.5 |
+| One machine: the rest | 13.5, 13.4, 13.0 | 10.6, 10.8, 11.3 |
+| A cluster of local processes, in all | 20.7, 20.2, 21.2 | 15.8, 15.8, 16.8 |
+
+At b4e472b, 20,000 cases took 37.4, 37.1 and 37.6 s on one machine, and 40.1, 40.3 and 42.8 s on the cluster. The aim of 30 s is missed; restoring in place is the next step.
+In one run of `leader-time`, the leader took 1.16 ms per program at 250 programs and 0.17 ms at 20,000.
+
+## A stress script that a faster Heddle fails
+
+`gtest_suite_deadline.py` times 100 cases, and passes `int(0.7 * seconds)` seconds as the deadline. On idle cores they now take under 1.43 s, so it passes `--deadline 0s`, which is refused, and the script ends with an exception.
+On a loaded machine it passed, with 96 complete. It could only pass everywhere if `0s` meant no deadline. Its second run would then check nothing, and a user's script that rounds a short time down would start an unlimited run. So `0s` stays an error.
+`bench/many_cases.py equal-deadline --cases 100 --jobs 3` is the same check in milliseconds: 70 and 76 cases completed in 70% of 0.6 s, where the script requires 35.
 
 ## Verifying files
 

@@ -46,7 +46,31 @@ output of a covered example, and make two complete reports differ. A program tha
 
 With `--fail-fast`, a sample first ended a run just before the passes reached the same bug, which left `bugs` empty in one run of the whole test suite. The passes now get 60 s.
 
+## Few programs and a short deadline
+
+With as many equal programs as slots, 8 programs of which 5 fit completed 0 to 2. The guess was that plans came too rarely. A trace of each plan showed that the predictions from the roots were three times too low,
+and that a lease's estimate rose only while its program ran. So whichever program had waited looked cheapest, and they took turns. The table has the programs that complete in 36 simulated runs (3, 6 or 8 programs of 26 core-seconds, three deadlines, four seeds), of which 104 fit without any overhead.
+
+| Change | Complete |
+|---|---|
+| Probe each program at once if the order can matter | 76 |
+| Also fewer programs side by side: up to 50%, 30% or 1% of the time left | 71, 67, 63. Each handover leaves slots idle |
+| Also a preference for the running program, in place of that | 76 |
+| Probes, and an allowance for oversized programs that shrinks to 2% if the trees leave no time | 86. Chosen |
+
+The rest is the first second of each program that does not complete, in which it covers one switch and is probed.
+
+**A longer deadline found fewer bugs.** SCTBench's `streamcluster` reached its deadlock by a sample within 15 s, and not within 60 s: there its one switch almost fit, and samples waited for it. They now wait only for a first length of under 10 core-seconds.
+
+Inputs that the planner was not tuned to, each with a deadline of a third of its total:
+
+| Case | Method | Complete, of those in the best order |
+|---|---|---|
+| 300 random programs whose costs span five orders of magnitude; three distributions of the costs, starts of 10 or 200 ms, 32 slots | 12 simulated runs | 85% to 98%. One switch of all took 4% to 21% of the time, and every program covered it |
+| 183 upstream cases from 0.12 to 165 s, `max_switches` 1 | one run on four loaded cores, against the costs of an earlier run | 158 of 168 (94%) |
+
+`bench/many_cases.py unequal-deadline` was not repeated: it did not end within the 280 s that it was given.
+
 ## Open
 
-- A run with no more programs than slots plans in steps of 250 ms, and still completes 2 of 6 equal programs where 3 fit (`DISABLED_AShortDeadlineCompletesAsManyProgramsAsFit`).
 - A slot of its own is not moved during its root, so a root of minutes keeps it. A batch item is cancelled after 5 to 10 s.

@@ -28,4 +28,20 @@ Both kinds came from code that measures the machine. More of that kind is likely
 The 83 cases of the second run were estimated at 10,000 CPU seconds, and took 6,900.
 Under a deadline of 15 minutes, the first run left cases with estimates of 1 to 14 s uncovered. That order was not investigated.
 
-In two of nng's HTTP client cases, the memoizer ended six times with exit code 125, and replay took over. It did not recur in one attempt.
+## Exit code 125 in nng's HTTP cases
+
+The memoizer ended in three schedules of each of several cases. All three call a function pointer that a dead stack frame has supplied, and it points into `.rodata`. The translator took every read-only segment for code, so it ran those bytes,
+and the native rerun then ended differently. With bytes that form a valid function, `auto` said "complete, no bugs" where `replay` found the crash (`call_of_constant_data.c`). Only executable segments are translated now.
+
+## A second count
+
+The runs used the earlier binaries and four loaded cores.
+
+| What | Commit | Result |
+|---|---|---|
+| The 2,604 roots of 13 projects that start no process and had taken under 10 s, now with the leak check | 78809d8 | As before, apart from leaks in seven cases of Concurrency Kit and one of oneTBB. The longer roots were not repeated |
+| One switch of a random sixth of the 1,128 concurrent cases, with a deadline of 10 minutes | b4e472b | 183 of 188 covered (97%), in 0.27 core-hours; 1.6 for all by extrapolation |
+| SCTBench and ConVul | 78809d8; `streamcluster` at b4e472b | 55 of 59. With the leak check, `--fail-fast` stops seven of them at a leak first. `safestack` passed 757,391 samples of depth 8, and its bound 5 is estimated at 163 core-hours |
+| `heddle run --ctest BUILD --deadline 150s` | c44d307 | LevelDB: 170 of 221 complete, 2 bugs. nng: 6 of 833, 2 races; 806 cases size a pool by the CPU count |
+
+Both summaries advised `--max-switches 1` and a longer deadline "to complete" programs whose one switch takes 177 days and 33 years. The advice now counts the programs for which that is cheap, and follows the one on `--cpu-count`.
