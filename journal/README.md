@@ -50,6 +50,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Heap pools: addresses that depend less on the interleaving](heap-pools.md)
 - [A short path for the usual step](short-path.md)
 - [Fused steps and cheap polls](fused-steps.md)
+- [What a step costs in instructions and in cache misses](step-instructions.md)
 - [Why the steps of a known suffix are not skipped](skipping-steps.md)
 - [The cost of a small test case](small-cases.md)
 - [Review of the translator, reductions, tapes, pools and checkpoints](executor-speedups-review.md)

@@ -3,6 +3,8 @@
 **Problem.** A night costs 477 core-hours, and short profiles from the start of a tree had misled three tuning decisions.
 [The method](../docs/contributors/night-benchmark.md) has to fit a few minutes on 32 cores.
 
+Builds whose trees differ draw different keys, so the figures below compare different chains. `--sample-directory` [has since removed that](step-instructions.md#method).
+
 ## Options
 
 Whole subtrees are the faithful unit, but one of `lease_table_1` takes about 80 s by estimate, and a chain needs five. That leaves three samples per
