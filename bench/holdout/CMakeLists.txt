@@ -10,3 +10,9 @@ foreach(source IN ITEMS fourier_transform_test.cpp graph_query_test.c inverted_i
   heddle_add_instrumented_program(holdout ${name} ${source})
   heddle_add_native_program(holdout ${name} ${source})
 endforeach()
+
+foreach(name IN ITEMS blob_collection_test causal_delivery_test consumer_group_test
+                      lock_manager_test metric_rollup_test online_index_test)
+  heddle_add_instrumented_program(holdout ${name} fresh/${name}.cpp)
+  heddle_add_native_program(holdout ${name} fresh/${name}.cpp)
+endforeach()
