@@ -40,12 +40,20 @@ CASES = [
         body="RUN_THREADS(store_pair, fork_checker);",
     ),
     define_case(
-        "mapping_of_child",
+        "file_mapping_of_child",
         "the processes share one address space",
-        definitions="""static void publish_mapping(void) {
-              *(int* volatile*)shared = map_shared_memory(4096);
+        definitions="""static int channel[2];
+            static void publish_mapping(void) {
+              const int file = open("data", O_RDWR | O_CREAT, 0600);
+              assert(ftruncate(file, 4096) == 0);
+              *(int* volatile*)shared = mmap(NULL, 4096, PROT_WRITE, MAP_PRIVATE, file, 0);
+              send_byte(channel[1]);
+              pause();
             }""",
-        body="join_child(start_child(publish_mapping)); assert(**(int* volatile*)shared == 0);",
+        body="""assert(pipe(channel) == 0);
+            start_child(publish_mapping);
+            receive_byte(channel[0]);
+            assert(**(int* volatile*)shared == 0);""",
     ),
     define_case(
         "kill_of_spinning_child",

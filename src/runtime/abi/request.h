@@ -75,6 +75,7 @@ enum class Service : uint8_t {
   // The next kCopyProcess copies the `value` bytes at `object`. If `operand` is 1, it shares them
   // instead, whatever other requests say.
   kInheritPages,
+  kClaimPages,  // Only the caller's process has the new mapping of `value` bytes at `object`.
   // Gives the new process `value` a copy of the private memory. Its thread starts by returning
   // `value` from this request, which returns 0 to the parent.
   kCopyProcess,

@@ -136,8 +136,8 @@ void Detector::report_access(const Accessor& accessor, const WatchedAccess& watc
   const bool is_marked = mark && (owner ? is_dead_address(*owner, mark->address)
                                         : frame_marks_.is_in_stack(*mark, access.stack_index));
   if (processes_.get_fork_count() != 0 && is_read_or_write(access.kind) &&
-      is_foreign_heap(address)) {
-    reporter_.add_foreign_access(access);
+      is_foreign_memory(address)) {
+    reporter_.add_foreign_access(access, processes_.is_claimed_by_other_process(address));
   } else if (is_marked && mark->is_red_zone) {
     reporter_.add_frame_overflow(access, mark->address);
   } else if (owner ? is_dead_address(*owner, address) : is_marked || is_after_return) {
@@ -355,7 +355,8 @@ void Detector::filter_memoized_stack_accesses(ThreadId thread, const SegmentAcce
   }
 }
 
-bool Detector::is_foreign_heap(uint64_t address) const {
+bool Detector::is_foreign_memory(uint64_t address) const {
+  if (processes_.is_claimed_by_other_process(address)) return true;
   return std::ranges::any_of(
       std::array{kHeaps, kLibcHeaps, kHugePageHeaps}, [&](const ThreadRegion& region) {
         return region.get_range().contains(address) &&
@@ -365,7 +366,7 @@ bool Detector::is_foreign_heap(uint64_t address) const {
 }
 
 void Detector::filter_foreign_access(const PageAccess& access) {
-  if (is_read_or_write(access.kind) && is_foreign_heap(access.page * kPageSize))
+  if (is_read_or_write(access.kind) && is_foreign_memory(access.page * kPageSize))
     filter_.get_suspects().push_back({access.get_pages(), get_granules(access.bytes)});
 }
 

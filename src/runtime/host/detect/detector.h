@@ -151,9 +151,9 @@ class Detector {
   void check_lifetime_end(ThreadId owner, const ThreadArea& area, AddressRange range,
                           const Context& context);
   [[gnu::noinline]] void collect_suspects();
-  // Whether `address` is in the heap of another process than the selected one, which has no copy of
-  // it.
-  bool is_foreign_heap(uint64_t address) const;
+  // Whether `address` is in the heap or a mapping of another process than the selected one, which
+  // has no copy of it.
+  bool is_foreign_memory(uint64_t address) const;
   void filter_foreign_access(const PageAccess& access);
   // As find_other_owner, among the threads of the selected process.
   std::optional<ThreadId> find_stack_owner(ThreadId accessor, uint64_t address) const;

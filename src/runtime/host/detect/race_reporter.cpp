@@ -198,10 +198,11 @@ void RaceReporter::add_use_after_return(const Access& access, ThreadId owner) {
   report_lifetime_error(make_word_access(access), access.range.begin, owner, " after");
 }
 
-void RaceReporter::add_foreign_access(const Access& access) {
+void RaceReporter::add_foreign_access(const Access& access, bool is_mapping) {
   if (!is_new_finding(access.stack_index, UINT32_MAX)) return;
   findings_.push_back({.kind = Outcome::kBufferOverflow,
-                       .message = "access to a heap block of another process",
+                       .message = is_mapping ? "access to a mapping of another process"
+                                             : "access to a heap block of another process",
                        .sites = {describe_access(make_word_access(access), access.range.begin)}});
 }
 

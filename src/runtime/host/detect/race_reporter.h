@@ -48,8 +48,8 @@ class RaceReporter {
   // Ignores the parts of the range that are not watched.
   void add_access(const Access& access, const GranuleSet& watched);
   void add_use_after_return(const Access& access, ThreadId owner);
-  // The access is to the heap of another process.
-  void add_foreign_access(const Access& access);
+  // The access is to the heap or a mapping of another process.
+  void add_foreign_access(const Access& access, bool is_mapping);
   // `address` is in the red zone of a local array.
   void add_frame_overflow(const Access& access, uint64_t address);
   void add_invalid_index(ThreadId thread, int64_t index, uint64_t length, uint32_t stack_index);

@@ -37,6 +37,7 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
       end_thread(thread);
       return std::nullopt;
     case Service::kInheritPages:
+    case Service::kClaimPages:
     case Service::kCopyProcess:
     case Service::kNoteForkSite:
     case Service::kClassifyFailure:

@@ -17,6 +17,7 @@ void ServiceExecutor::execute_mapping_service(ThreadId thread) {
                                static_cast<uint64_t>(request.operand),
                                std::bind_front(&ServiceExecutor::move_pending_objects, this));
   }
+  if (service == Service::kDiscardPages) state_.processes.release_claims({&addresses, 1});
   const bool is_write = request.operand != 0 || service == Service::kDiscardPages;
   const auto check_access = [&](AddressRange part) {
     if (state_.is_detecting && service == Service::kDiscardPages) {

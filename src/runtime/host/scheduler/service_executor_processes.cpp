@@ -44,6 +44,9 @@ Word ServiceExecutor::execute_process_service(ThreadId thread) {
     case Service::kInheritPages:
       state_.process_memory.add_inherited_range(range, request.operand != 0);
       return 0;
+    case Service::kClaimPages:
+      state_.processes.claim_mapping(range);
+      return 0;
     case Service::kCopyProcess:
       copy_process(thread, process);
       return 0;

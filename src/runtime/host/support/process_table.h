@@ -61,6 +61,28 @@ class ProcessTable {
   }
   uint64_t get_key(uint64_t address) const { return get_key(get_selected(), address); }
 
+  // A *claim* is an anonymous mapping that only one process has. It ends when that process forks,
+  // and when the pages are unmapped or replaced.
+  void claim_mapping(AddressRange addresses) {
+    RangeSpan& own_claims = processes_[get_selected()].claims;
+    if (std::max(claims_.size(), own_claims.size()) >= kMaxClaimCount) return;
+    for (RangeSpan* claims : {&claims_, &own_claims}) {
+      RangeList ranges(claims->begin(), claims->end());
+      ranges.push_back(addresses);
+      undo_log_.modify(*claims) = store_ranges(merge_ranges(std::move(ranges)), undo_log_);
+    }
+  }
+  void release_claims(RangeSpan addresses) {
+    if (claims_.empty()) return;
+    const RangeList remaining = subtract_ranges(claims_, addresses);
+    if (!std::ranges::equal(remaining, claims_))
+      undo_log_.modify(claims_) = store_ranges(remaining, undo_log_);
+  }
+  bool is_claimed_by_other_process(uint64_t address) const {
+    return contains_address(claims_, address) &&
+           !contains_address(processes_[get_selected()].claims, address) && !is_inherited(address);
+  }
+
   // `thread` must be new or recycled, or must have been in `process` before.
   void add_thread(ProcessId process, ThreadId thread) {
     undo_log_.insert_thread(processes_[process].threads, thread);
@@ -70,6 +92,8 @@ class ProcessTable {
 
   // The first thread of `process` runs in the thread area `area`.
   void start_process(ProcessId process, ThreadId area, RangeSpan inherited_ranges) {
+    release_claims(std::exchange(undo_log_.modify(processes_[get_selected()].claims), {}));
+    undo_log_.modify(processes_[process].claims) = {};
     undo_log_.modify(threads_[process]).area_distance = process - area;
     undo_log_.modify(processes_[process].inherited_ranges) =
         store_ranges(inherited_ranges, undo_log_);
@@ -86,10 +110,13 @@ class ProcessTable {
 
  private:
   static constexpr int kKeyShift = 48;
+  // Each change copies the list to the undo log. Adjacent claims count as one.
+  static constexpr size_t kMaxClaimCount = 64;
 
   struct Process {
     ThreadSet threads;
     RangeSpan inherited_ranges;
+    RangeSpan claims;  // Since its last fork, with the released ones.
     uint64_t serial_number;
   };
 
@@ -103,6 +130,7 @@ class ProcessTable {
   ThreadSet running_processes_{{1}};
   ThreadSet recycled_threads_;
   uint64_t fork_count_ = 0;
+  RangeSpan claims_;
   std::array<Thread, kMaxThreadCount> threads_{};
   std::array<Process, kMaxThreadCount> processes_{};
 };

@@ -290,7 +290,11 @@ int64_t map_anonymous_pages(AddressRange addresses, uint64_t protection, uint64_
                         {addresses.begin, addresses.size(), protection, flags, UINT64_MAX}};
   if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != MAP_FIXED ||
       addresses.begin % kPageSize != 0 || find_mapping(addresses) == nullptr) {
-    return forward_call(SYS_mmap, std::to_array(call.arguments));
+    const int64_t address = forward_call(SYS_mmap, std::to_array(call.arguments));
+    // Several processes may each ask for the same fixed address.
+    if (guest_process.has_forked && address > 0 && (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == 0)
+      call_service(Service::kClaimPages, to_pointer(address), addresses.size());
+    return address;
   }
   detach_replaced_mappings(addresses, nullptr);
   return call_service(Service::kSystemCall, &call);
