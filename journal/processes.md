@@ -155,6 +155,9 @@ The step of `fork` was first at its `clone`, where glibc holds its own locks. Th
 
 Reusing the ID of a reaped child at once let `kill(id, 0)` succeed where Linux gives `ESRCH`. The IDs of the last 32 children are now exempt while enough thread numbers are free.
 
+A kill can end a file write between pages. Splitting the write into two steps would let another write interleave, which the inode's lock excludes in Linux.
+Undoing the end of a finished write would contradict the steps that have seen it. So the victim's exit step offers the first page of its *pending* write as a deviation.
+
 ## Checks
 
 | Check | Result |

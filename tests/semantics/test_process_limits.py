@@ -40,6 +40,20 @@ CASES = [
         body="RUN_THREADS(store_pair, fork_checker);",
     ),
     define_case(
+        "kill_after_second_page",
+        "a kill ends a write only at its first page boundary",
+        definitions="""static char data[1 << 16];
+            static int file, channel[2];
+            static void write_data(void) { send_byte(channel[1]); write(file, data, 1 << 16); }""",
+        body="""file = creat("log", 0644);
+            assert(pipe(channel) == 0);
+            const pid_t child = start_child(write_data);
+            receive_byte(channel[0]);
+            kill(child, SIGKILL);
+            wait(NULL);
+            assert(lseek(file, 0, SEEK_END) != 8192);""",
+    ),
+    define_case(
         "file_mapping_of_child",
         "the processes share one address space",
         definitions="""static int channel[2];
