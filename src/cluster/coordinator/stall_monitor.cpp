@@ -68,11 +68,15 @@ std::string StallMonitor::find_storage_cause() const {
   return fmt::format("storage takes no writes: {}", fmt::join(faults, ", "));
 }
 
-std::string StallMonitor::find_worker_cause() const {
+std::string StallMonitor::find_worker_cause(const RunInfo& run) const {
   std::map<std::string_view, uint64_t> counts_by_health;
   std::string first_fault;
   for (const auto& [name, worker] : workers_.get_workers()) {
-    if (worker.accepts_work()) return "";
+    if (worker.accepts_work()) {
+      if (std::ranges::count(run.excluded_workers, name) == 0) return "";
+      ++counts_by_health["excluded by --without-worker"];
+      continue;
+    }
     if (worker.is_forgotten(scope_.get_time_ms())) continue;
     const WorkerStatus status = worker.build_status(scope_.get_time_ms());
     ++counts_by_health[get_health_name(status.health)];
@@ -134,7 +138,7 @@ std::string StallMonitor::find_stall_cause(const ActiveRun& run) const {
   if (!run.is_exploring()) return "";
   if (!storage_cause.empty()) return storage_cause;
   if (run.has_finished_all_programs()) return "";
-  if (std::string cause = find_worker_cause(); !cause.empty()) return cause;
+  if (std::string cause = find_worker_cause(run.get_info()); !cause.empty()) return cause;
   if (idle_ms < kStallTimeoutMs) return "";
   return fmt::format("no new result for {}: {}", format_duration(idle_ms), describe_slots(run));
 }

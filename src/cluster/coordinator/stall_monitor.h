@@ -26,7 +26,7 @@ class StallMonitor {
   int64_t get_idle_time_ms(const ActiveRun& run) const;
   // These return "" unless the storage nodes, or the workers, stop every run.
   std::string find_storage_cause() const;
-  std::string find_worker_cause() const;
+  std::string find_worker_cause(const RunInfo& run) const;
   std::string describe_slots(const ActiveRun& run) const;
 
   LedgerClient& ledger_;

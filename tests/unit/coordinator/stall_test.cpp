@@ -56,6 +56,15 @@ TEST(StallTest, UnusableWorkersAreCounted) {
               HasSubstr("waiting for a worker: 1 faulty, 1 unreachable; worker-1: the disk hangs"));
 }
 
+TEST(StallTest, ExcludedWorkersAreCounted) {
+  SimulatedCluster cluster({.worker_count = 1});
+  const std::string run_id = cluster.submit_run({make_long_program()});
+  cluster.simulation.run_for(10'000);
+  cluster.resume_run(run_id, {.excluded_workers = {"worker-0"}});
+  EXPECT_EQ(read_progress(cluster, run_id, 3'000).stall_cause,
+            "waiting for a worker: 1 excluded by --without-worker");
+}
+
 TEST(StallTest, ALongScheduleIsNamed) {
   SimulatedCluster cluster({.worker_count = 1});
   const std::string run_id = cluster.submit_run({make_long_program(200'000'000)});
