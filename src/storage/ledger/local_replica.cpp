@@ -18,6 +18,15 @@ constexpr int64_t kFirstScrubDelayMs = 10'000;
 constexpr int64_t kScrubPauseMs = 200;
 constexpr int64_t kCompactionRetryDelayMs = 5'000;
 
+// A write-back or a retry often precedes another copy of a chunk. A failed read is left to the
+// commit, which has the store reopened.
+bool is_stored_chunk(const ObjectStore& store, const StoreWrite& write) try {
+  return write.object && static_cast<ObjectKind>(write.object->kind()) == ObjectKind::kChunk &&
+         !write.is_repair && store.has_object(write.run_id, ObjectKind::kChunk, write.object->id());
+} catch (const Error&) {
+  return false;
+}
+
 }  // namespace
 
 LocalReplica::LocalReplica(EventLoop& loop, const StorageNodeOptions& options, size_t node_index,
@@ -82,14 +91,7 @@ void LocalReplica::write_objects(std::vector<StoreWrite> writes, Callback<WriteS
     scope_.run_blocking_task<std::monostate>(
         [store = store_, batch] {
           for (StoreWrite& write : *batch) {
-            // A write-back or a retry often precedes another copy of the chunk.
-            if (write.object && !write.is_repair &&
-                store->has_object(write.run_id, ObjectKind::kChunk, write.object->id()) &&
-                static_cast<ObjectKind>(write.object->kind()) == ObjectKind::kChunk) {
-              write.object->clear_content();
-            } else {
-              validate_write(write);
-            }
+            is_stored_chunk(*store, write) ? write.object->clear_content() : validate_write(write);
           }
           return std::monostate();
         },

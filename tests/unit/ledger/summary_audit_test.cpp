@@ -134,6 +134,32 @@ TEST(SummaryAuditTest, EqualsTheFullAuditOrFindsTheConflict) {
   EXPECT_LT(conflict_count, kSeedCount * 3 / 5);
 }
 
+TEST(SummaryAuditTest, DigestsFindEachConflictInAChunkThatIsNotRead) {
+  const TreeLimits limits{.bound = 2};
+  const std::vector<Record> tree =
+      enumerate_synthetic_records({.thread_count = 2, .operation_count = 3}, limits);
+  const auto get_range = [&](size_t index) {
+    return KeyRange{tree[tree.size() * index / 4].prefix,
+                    tree[tree.size() * (index + 1) / 4].prefix};
+  };
+  const PassId unread{4, 2};
+  const std::vector<Record> middle = select_chunk_records(tree, make_scope(unread), get_range(2));
+  for (size_t index = 0; index < middle.size(); ++index) {
+    AuditedProgram program(limits);
+    const auto add_range = [&](PassId pass, const KeyRange& range) {
+      program.add_chunk(select_chunk_records(tree, make_scope(pass), range), pass, range);
+    };
+    for (uint32_t count = 0; count <= 2; ++count) add_range({3, count}, {});
+    for (const size_t range_index : {0, 1}) add_range(unread, get_range(range_index));
+    std::vector<Record> records = middle;
+    ++records[index].fingerprint;
+    program.add_chunk(records, unread, get_range(2));
+    // Only the longest records have no other copy.
+    EXPECT_EQ(program.audit_summaries(1 << 20).has_value(), records[index].prefix.size() == 4)
+        << format_prefix(records[index].prefix);
+  }
+}
+
 // The children of that record are outside its pass, so only the flag tells that they are blocked.
 TEST(SummaryAuditTest, LeavesARecordAtTheStepLimitToTheFullAudit) {
   std::vector<Record> tree =
