@@ -114,6 +114,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Spending a deadline](spending-a-deadline.md)
 - [The morning report](morning-report.md)
 - [Auditing a large incomplete program](parallel-audit.md)
+- [Sealing an incomplete program without reading it](summary-audit.md)
 - [Storage groups](storage-groups.md)
 - [Chunks in files of their own](chunk-files.md)
 - [Ten million records per second](ten-million-records.md)

@@ -71,3 +71,43 @@ and a short run took over 30 s even before the outage.
 One run of `bench/outage_latency.py --workers 500 --rate 900000` at 2c2274f. After all storage nodes were killed and restarted, they took no record for the first 5 s, and then up to 1.7M per second.
 One `status` of 34 failed after 10 s, and one short run of 27 failed; both say that the nodes had not yet caught up. The median `status` took 0.21 s and the slowest short run 6.2 s. At e407710, `status` failed for 50 s.
 So the first seconds after a restart still miss the target of 2 s. In a separate run, an empty node caught up at 483 MiB/s.
+
+## Why `status` failed after a restart
+
+I first suspected the merge, which lists every object of a run. A profile showed gRPC, TLS and the kernel instead: the workers took the CPU time that the recovery needed.
+
+| Cause | Change |
+|---|---|
+| Each worker resent all its pending chunks, about every second, to nodes that refused them | A node that refuses a run's chunks gets one a second |
+| Coordinators and peers waited in the backlog among 500 handshakes | They reconnect within 0.2 s, and workers within 3 s |
+| Eight validations per core starved the threads that answer | No more than the cores |
+| With a node down, each chunk in flight had its own write-back, and was validated twice | Batches, and no validation of a stored chunk |
+| Listings queued behind the downloads of starting workers | A queue of their own |
+
+`bench/outage_latency.py --workers 500 --rate 900000 --phase-seconds 10`, on 32 cores with three for the storage nodes. The table has the slowest `status` of each of three runs, in seconds.
+The first two columns alternated, after an outage of 25 s. The last is from another machine, after 20 s; in its first run the host withheld 113 CPU-seconds.
+
+| Fault | Before | With the first three changes, and workers at 1 s | With all |
+|---|---|---|---|
+| All storage nodes restart | failed at 10, failed at 10, 7.6 | 2.8, 4.0, 3.3 | 2.2, 1.6, 0.8 |
+| One is killed and restarts | | 4.4, 2.6, 3.2 | 2.1, 0.3, 0.2 |
+| All workers restart, with empty caches | | 1.9, 6.4, 7.5 | 3.0, 1.1, 1.1 |
+| The leader runs for a fortieth of the time | | 1.5, 1.9, 2.1 | 1.4, 0.6, 0.7 |
+| Slowest short run in any of these | 12.4, 8.0, 7.9 | 9.1, 9.3, 6.7 | 10.0, 5.0, 6.1 |
+
+In the last column no call failed, and the two undisturbed runs had 442 calls of `status`, all within 1.7 s. The changes were measured in these two groups, and not one by one.
+After a long outage of a whole group, workers now resume up to 2 s later.
+
+A restart of all nodes still costs time in proportion to a running run's chunks, since peers and coordinators list it again. With the millions of chunks of a team's night, that is many seconds.
+A reader could keep its cursor if the node proved by the run's digest that its log is unchanged.
+
+### A queue longer than the timeout
+
+With fewer validations at once, a simulated run on slow nodes made no progress for an hour. The queue was limited in bytes, so each write outlasted its client's 10 s, and came again.
+A node now refuses a run's writes beyond an estimated 4 s. My first estimate was the age of the oldest write, which admits a whole burst: a node with time for 400 writes acknowledged 121.
+With the queue's length times the recent interval between completions, it acknowledges 280. The rest are writes that were admitted late in their client's timeout.
+
+### Coordinators that call themselves slow
+
+In the night at a1b3f8c, both did so within one second, 10 s after the start, and again within 6 s after the seal. That points to etcd or the network, which the detector includes on purpose; I did not find the cause.
+When all are slow they share the partitions again, so they moved for 0.4 s and 6 s. I changed nothing.

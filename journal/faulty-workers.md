@@ -14,6 +14,9 @@ A program with one worker, and one in a batch, still gets a new executor.
 **Checks of a fixed length starved short runs.** A run of 186 core-seconds has a budget of 1.7 s, and waited for one check of 2 s. A worker that was wrong in every record, and ran its programs alone, passed in a third of the
 simulation's seeds; my tests had one seed. A check now takes at most half of a worker's part of the budget so far, and that worker is named in 46 of 46 seeds. The real and local figures here predate this.
 
+**Passes are compared by digests**, which name no worker. So a run of 14 s with a worker that was wrong in 5% of its schedules ended as "nondeterministic", without a trial. The audit that follows has both records,
+and now reports its first conflict. It runs for `status` and before each seal.
+
 ## Blame
 
 "Two against one" names sound workers. In a program that varies in 1% of its executions, every conflict has a loser, and with two such programs one worker soon loses in both.

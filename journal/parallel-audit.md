@@ -34,3 +34,5 @@ A column family whose chunk keys ascend across runs would make compactions trivi
 
 The delay of its periodic read from etcd covers the lag of both the event loop and the network. With the leader stopped for 1.6 s in every 1.64 s, a short run beside 40 synthetic workers
 waited 3.2 s, against 2.6 s with a healthy leader and 3.1 s with a dead one; before, 11.8 s against 1.8 s.
+
+With the [changes for restarts](cluster-outages.md#why-status-failed-after-a-restart), on four CPUs, the same waits were 1.8 s, 1.0 s and 1.3 s.

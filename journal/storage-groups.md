@@ -40,6 +40,8 @@ Random seeds were weak at the narrow races: "forgetting the successors" passed 7
 Seeds 10,000,001 to 10,008,000 and 10,500,001 to 10,502,000 all passed, with 781,000 faults, 1.8 million acknowledged chunks and 684,000 answers. The drain's margin of space came later; the first 200 passed again with it.
 In an earlier build, seed 10,002,116 found a `status` that was incomplete with 0 unexplored prefixes.
 
+They passed again after the changes for [restarts](cluster-outages.md#why-status-failed-after-a-restart), free space and the [summary audit](summary-audit.md), with 777,000 faults. All 29 injected defects were detected.
+
 ## Figures
 
 `bench/synthetic_load.py --programs 20 --operations 11 --chunk-interval-ms 100 --phase-seconds 6 --throughput-seconds 12 --workers 22 --other-cpus 26 --group-cpus 1`,
@@ -76,10 +78,23 @@ bench/synthetic_load.py --cluster build/load/cluster.toml --programs 70 --operat
 The last command prints the verified count every 10 s. It exits with 0 if the run is complete, all 70 programs have one count, and a listing has as many lines.
 The run has about 4.2 billion records, extrapolated from 20 threads. [The result](ten-million-records.md) was 11.7M per second.
 
+## Free space
+
+Workers first balanced by load alone, so an old group filled first. Each acknowledgement now carries the node's free bytes, and equally busy groups are drawn in proportion to them.
+That alone would send nearly everything to one new group until it is saturated, since a worker rarely has two writes in flight. So a last write of over 250 ms counts as a running one.
+In the simulation, a group with a tenth of the free space gets about a tenth of the chunks, and over nine tenths once the other is slow. The throughput of unequal groups was not measured.
+
+## Full disks
+
+With one node down and one full, a chunk on the third may or may not be acknowledged. A reader may neither omit it nor count it without a write, so no protocol avoids that write.
+Write-backs now use a quarter of the reserve. That alone would not last: the full node would acknowledge the worker's retry, and the worker would send the next chunk. So it acknowledges no upload while it is full.
+
+A node without any free byte that restarts while it lacks a catalog record still counts as down. Keeping the copy in memory would not help: the node cannot know that it never accepted the record,
+so a reader must write it again. A preallocated file to give up would help, but costs 32 MiB in every data directory, and whatever filled the disk would take that too.
+
 ## Not done
 
 - The verifier is not divided among the coordinators. Its cost is per chunk, and it was far from the limit.
-- Workers balance by load, not by free space. An old, fuller group fills first and is then skipped; with `retention_disk_mib`, it decides when runs are deleted.
 - The margin of a drain is a fixed factor, not the runs' estimates. If the other groups fill nevertheless, the drain waits for space.
 - A new leader that finds a retired group lists all its runs again, while their `status` waits.
 - An unmarked directory is still adopted by a cluster that has never caught up. It equals a restored backup byte for byte, and the released manual restores a backup by removing the marks.

@@ -13,4 +13,18 @@ an old or half-copied bundle admits nobody. Sending revocations through the cata
 **Shares are nested.** Dividing each priority by the team's sum is one line, but a team with a large run and a small one would then lose the part that the small one cannot use.
 The placement compares teams first, and then the runs of a team.
 
-Storage nodes cannot tell teams apart, and readers must write chunks back. Users lost the right to delete there, which no command used, but a user's own software can still add chunks to any run.
+Users lost the right to delete on the storage nodes, which no command used.
+
+## Enforcement in the storage nodes
+
+A user's certificate could store a chunk in any run, and one wrong record makes that run incomplete or wrong. Users write for three reasons: a program's files, a baseline's copies, and a reader's write-backs.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How does a node know a run's team? | The run's ID ends with it | The catalog: further groups lack it, and the uploads precede the record. The first writer: another user can be the first in a further group. A hash in the ID's 40 random bits: too few for both |
+| How does a user write a chunk back? | It does not: the node drops the content, and acknowledges once repair has brought the chunk | Asking the peers whether they have it: a second copy protocol, to save at most 2 s while a node is down |
+
+Administrators keep their IDs and rights, so the bundle `client` of e407710 works as before.
+
+A team can still falsify its own run, by copying one program's chunks to another or by claiming a wrong program ID. `--baseline latest` would have spread that to other teams, so it omits their users' runs.
+The index of a file above 1 MiB cannot be checked without its blocks. A wrong one makes the download fail, and gives no wrong answer.

@@ -7,7 +7,7 @@ workers that would never return, and a stopped worker lost up to 8 s of results 
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| The ID | New at each start, with the host's name | Stored in the directory: machines from one image would share it, and two workers with one name replace each other's state at every heartbeat. The cost is that a restart ends a drain |
+| The ID | New at each start, with the host's name | Stored in the directory: machines from one image would share it, and two workers with one name replace each other's state at every heartbeat. Only a part of it is stored, under which a drain is recorded, so clones of one directory share no more than that |
 | The directory | The first unlocked one of `DIR/HOST/N` | A temporary one: SIGKILL leaks it, and its successor loses the cache and the spool |
 | The list of pools | A file per pool beside the certificates | The cluster file, which every node would need anew. The certificates themselves, which an interrupted rotation discards |
 | A silent worker | Hidden after 15 s, but its expired leases stay deferred for 10 minutes | Erased at once: after a partition of five minutes, all that it had computed would have been repeated |
@@ -33,3 +33,7 @@ After 20 s a third of the workers leave, and as many start 10 s later, so the lo
 **+0.8 to +1.5%**. Those workers had names, not a pool. Three real workers of a pool ended 0.1 s after SIGTERM while they ran `replication.toml`.
 
 Neither model has caches. A real new worker starts cold, which these figures omit.
+
+**Real workers.** `bench/pool_replacement.py` ran five copies of `examples/bench.toml`, 3,081,325 schedules, on two clusters of 12 workers at once, on 32 cores. In one, four workers got SIGKILL after 10 s, and four with empty directories started 5 s later.
+The undisturbed and the disturbed run took 59.8 and 59.4 s, and 56.5 and 57.0 s: **no excess**, within a noise of about 3%. A third pair exceeded its limit of 70 s while the host withheld 245 CPU-seconds.
+These programs are small, so their caches matter less than a night's. A run of 2 s took 4 s longer, since the lost leases must expire.
