@@ -54,6 +54,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Why the steps of a known suffix are not skipped](skipping-steps.md)
 - [The cost of a small test case](small-cases.md)
 - [Review of the translator, reductions, tapes, pools and checkpoints](executor-speedups-review.md)
+- [Comparing the executors at scale](executor-exactness.md)
 
 ## Semantics and detectors
 
