@@ -135,3 +135,4 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [The test cycle](test-cycle.md)
 - [Review of the leak check, faults and io_uring](faults-review.md)
 - [A review of storage groups, chunk files and worker exclusion](storage-groups-review.md)
+- [A first use of processes and shell commands](first-use-of-processes.md)
