@@ -110,10 +110,12 @@ struct Configuration {
   // False if the schedules must also run in the translator, which has no AtomicBatch.
   bool may_batch_atomics = false;
   DeathRules death_rules;
+  // For tests: the machine's load does not decide which segments are divided.
+  bool ignores_measured_costs = false;
 
   void visit_fields(auto& visit) {
     visit(mode, settings, inputs, memory_budget_bytes, has_race_rules, accepted_code, is_long_test,
-          fault_free_code, may_batch_atomics, death_rules);
+          fault_free_code, may_batch_atomics, death_rules, ignores_measured_costs);
   }
 };
 

@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -68,12 +69,12 @@ def get_output(program):
 
 def list_command_processes(directory):
     """Returns the processes whose working directory is a command's image below `directory`."""
-    links = (path / "cwd" for path in Path("/proc").iterdir() if path.name.isdigit())
-    return [
-        link
-        for link in links
-        if os.path.exists(link / "lib/ld.so") and os.path.realpath(link).startswith(str(directory))
-    ]
+    links = []
+    for link in (path / "cwd" for path in Path("/proc").iterdir() if path.name.isdigit()):
+        with suppress(FileNotFoundError, ProcessLookupError):  # Any process may end meanwhile.
+            if os.path.exists(link / "lib/ld.so") and link.readlink().is_relative_to(directory):
+                links.append(link)
+    return links
 
 
 @pytest.mark.parametrize("name", SCRIPTS)

@@ -107,6 +107,8 @@ def test_division_changes_no_record(client, tmp_path, check):
     # Only the proof of a cycle ends a hang before this limit.
     entry = {"name": check, "command": command, "bound": 3, "max_step_accesses": 10**15}
     entry["leak_check"] = False
+    # Equal programs of concurrent tests would share their segments, and so have fewer misses.
+    entry["env"] = {"TEST_DIRECTORY": str(tmp_path)}
     records, causes = compare_records(client, tmp_path, [entry])
     assert causes == set(FALLBACK_CAUSES_BY_OUTCOME.get(check, []))
     outcome = check if check in FALLBACK_CAUSES_BY_OUTCOME else "pass"

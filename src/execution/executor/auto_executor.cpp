@@ -29,7 +29,7 @@ AutoExecutor::AutoExecutor(const ProgramImage& image,
       shared_cache_directory_(shared_cache_directory),
       image_(image),
       memoizer_(image, runtime_api::Mode::kMemoize) {
-  costs_.compares_cpu_times = std::getenv("HEDDLE_IGNORE_MEMOIZATION_COST") == nullptr;
+  costs_.compares_cpu_times = !ignores_memoization_cost();
   replay_.enable_recovery_reuse();
   replay_.get_record_builder().get_control_schedules().set_memoizing_runner(
       [this](const Prefix& prefix) { return std::move(run_memoized_batch({{prefix}}).front()); });

@@ -238,6 +238,8 @@ std::string TestProcess::make_start_key() const {
                      options.working_directory.string(), encode_manifest(manifest));
 }
 
+bool ignores_memoization_cost() { return std::getenv("HEDDLE_IGNORE_MEMOIZATION_COST") != nullptr; }
+
 bool TestProcess::send_configuration() const {
   const Manifest& manifest = image_.get_manifest();
   const int memoizer_count = manifest.monitored_code.empty() ? 1 : 2;
@@ -251,7 +253,8 @@ bool TestProcess::send_configuration() const {
       is_long_test_,
       manifest.fault_free_code,
       manifest.monitored_code.empty(),
-      death_rules_};
+      death_rules_,
+      ignores_memoization_cost()};
   if (!runtime_api::send_message(socket_.get(), configuration)) return false;
   if (!runtime_api::is_monitor_mode(mode_)) return true;
   std::vector<runtime_api::MonitoredModule> modules;

@@ -16,6 +16,9 @@
 
 namespace heddle {
 
+// Whether HEDDLE_IGNORE_MEMOIZATION_COST is set, with which tests keep CPU times from deciding.
+bool ignores_memoization_cost();
+
 class RecoveryRunner;
 
 // One session of an idle process of the image, or else of a new one. It begins on first use, and

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "runtime/host/machine/memo/division_policy.h"
 #include "runtime/host/scheduler/time_policy.h"
 #include "runtime/host/server/schedule_runner.h"
 #include "runtime/host/support/modules.h"
@@ -106,6 +107,7 @@ class SessionServer {
                                                 const Prefix& first_prefix) const {
     const runtime_api::Mode mode = configuration_.mode;
     if (runtime_api::is_memoizing_mode(mode)) {
+      ignores_measured_division_costs = configuration_.ignores_measured_costs;
       return create_memoizing_runner(start_, configuration_.memory_budget_bytes, first_prefix,
                                      session.watched_addresses);
     }

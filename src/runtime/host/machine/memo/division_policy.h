@@ -7,6 +7,9 @@
 
 namespace heddle::runtime {
 
+// See runtime_api::Configuration::ignores_measured_costs.
+inline bool ignores_measured_division_costs = false;
+
 // For the segments that start at one position in one thread's code.
 class DivisionPolicy {
  public:
@@ -20,7 +23,12 @@ class DivisionPolicy {
 
   bool divides_segments() const { return is_dividing_; }
 
-  void note_segment(const Segment& segment) {
+  void note_segment(Segment segment) {
+    if (ignores_measured_division_costs) {
+      segment.miss_tick_count = static_cast<uint64_t>(
+          kTypicalTicksPerAccess * (segment.part_count > 1 ? kPartCostRatio : 1) *
+          static_cast<double>(segment.missed_access_count));
+    }
     if (is_dividing_) return note_divided_segment(segment);
     if (segment.missed_access_count == 0) return;
     whole_access_count_ += std::max(segment.missed_access_count, kMinMissAccessCount);
@@ -33,6 +41,7 @@ class DivisionPolicy {
   // A missed part takes this much longer per access than a whole segment.
   static constexpr double kPartCostRatio = 1.7;
   static constexpr double kTicksPerHit = 10'000;
+  static constexpr double kTypicalTicksPerAccess = 10;
   // A trial may lose the time of this many whole misses.
   static constexpr double kTrialMissCount = 3;
   static constexpr double kMaxCreditRatio = 16;
