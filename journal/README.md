@@ -9,6 +9,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Where the time goes: the night at e407710](night-e407710.md)
 - [A night on 1,000 machines, at 021bbac](night-021bbac.md)
 - [A benchmark that predicts the night](night-benchmark.md)
+- [What each technique gains by itself](ablation.md)
 - [The whole night on many machines](whole-night.md)
 - [Hundreds of separate machines](many-machines.md)
 - [The baseline](baseline.md)

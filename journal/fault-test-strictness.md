@@ -47,3 +47,5 @@ A mutant takes about 50 CPU seconds to build, so the tests do not run `inject_de
 | The salvage test compacts first | It fixes the set-up and adds an assertion | |
 | Three tests of executor counts ran without worker checks | Their limits on latency, idle time and messages no longer covered the default | They run both ways. Each check may add one executor: 128 for 108, and 1,008 for 1,000 |
 | `test_schedule_that_a_limit_blocks` has larger loops | Its old program is now a long test and ends. Only a limit reached in batches was left | A second test reaches a limit outside of batches |
+
+A second reader, who did not write them, compared these changes of `checker.py`, `cluster.py`, `defects.toml` and the simulation with a1b3f8c, and found each check at least as strict.

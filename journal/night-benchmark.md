@@ -64,3 +64,37 @@ schedules of the costly programs agree within 0.05%. The second commit also chec
 
 This is a prediction, and about 19 hours of the gain come from a [rule for running ahead](running-ahead.md) that helps the predictor's short windows more than a real night.
 One run of the forty without the leak check gave 58 hours, right after 53 with it, so its cost is below the noise of this method.
+
+## Commit fbd54e6 against e407710
+
+Three alternating runs on 32 idle cores, on equal chains (`--sample-directory`), with 8 chains per program, 16 for the libraries and 5 for storage. The figures are geometric means of core-ms per schedule:
+the median and the range. e407710's first run of `fresh.toml` exceeded its 70 s, so it has two. No schedule fell back to `replay`.
+
+| Suite | e407710 | fbd54e6 | Ratio | Best program | Worst program |
+|---|---|---|---|---|---|
+| `replication.toml` | 6.02 (6.01 to 6.28) | 2.85 (2.59 to 2.86) | **0.47** | `read_repair` 0.26 | `snapshot_transfer` 0.60 |
+| `libraries.toml` | 27.5 (25.8 to 28.4) | 15.7 (15.3 to 16.1) | **0.57** | `concurrent_queue` 0.54 | `async_logger` 0.61 |
+| `fresh.toml` | 28 (27.5 to 28.6) | 16.8 (15.2 to 17) | **0.60** | `consumer_group` 0.45 | `lock_manager` 0.70 |
+| `bench.toml` | 0.581 (0.553 to 0.645) | 0.291 (0.285 to 0.299) | **0.50** | `buffer_pool` 0.15 | `epoch_reclamation` 1.36 |
+| `storage.toml` | 3.91 (3.79 to 4.13) | 2.62 (2.61 to 2.85) | **0.67** | `request_timers` 0.42 | `erasure_coding` 1.03 |
+
+**The target of 0.33 is missed for the first three suites.** [Misses](memory-bound-misses.md) and [steps](step-instructions.md) have the measurements of what stands in the way.
+
+The cheapest programs are noisy in windows this short. So those near or above 1 ran again at a151ab7, with 32 chains of 8 longer windows: `epoch_reclamation` 0.96, `deduplication` 1.06, `seqlock` 1.05,
+`hazard_pointer` 0.83 and `erasure_coding` 0.85, as ratios of the medians of three alternating runs.
+
+`bench/holdout/fresh.toml` was written after the last tuning, without reading the executor. It gains less than the tuned suite, and four of its six programs cost 0.3 to 0.8 native runs:
+
+| Program | e407710, core-ms | fbd54e6 | Native, ms |
+|---|---|---|---|
+| `blob_collection` | 100 | 52.4 | 65 |
+| `causal_delivery` | 17.8 | 11.6 | 72 |
+| `consumer_group` | 61.7 | 27.8 | 62 |
+| `lock_manager` | 28.2 | 19.9 | 68 |
+| `metric_rollup` | 2.44 | 1.37 | 47 |
+| `online_index` | 64.4 | 41.3 | 80 |
+
+The night's ten costly programs are predicted at 92.5 core-hours (84 to 102) at a151ab7. An earlier benchmark gave 93 (80 to 101) for the code of the [real night](night-a1b3f8c.md), so they have not measurably gained since.
+
+**A failed attempt.** Counting the costs of division in accesses instead of ticks would have made its tests independent of the load. In three alternating runs, `replication.toml` stayed at 0.92 to 1.02,
+but `lease_table_1` went from 7.5 to 8.3 core-ms to 11.7 to 13.4. So only the tests use such nominal costs.

@@ -4,7 +4,7 @@
 // requests. The guest executes each request in its kernel model, and answers it. The guest's
 // messages, which are the start and the answers, form the command's transcript. The next request is
 // a function of the transcript alone, so the guest gets it from a helper within a segment, and both
-// the segment cache and the executor may cache it. See journal/shell-commands.md.
+// the segment cache and the executor may cache it. See journal/commands.md.
 #pragma once
 
 #include <array>

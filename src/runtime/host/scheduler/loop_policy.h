@@ -1,5 +1,5 @@
 // The rules that make waiting loops end and keep their trees small; see "Spin loops" in
-// docs/users/semantics.md. Each heuristic is a class of its own. This one passes the events of a
+// docs/users/loops.md. Each heuristic is a class of its own. This one passes the events of a
 // step to them, and records the choices that they remove. scheduler.h states their precedence.
 #pragma once
 
