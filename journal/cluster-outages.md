@@ -95,6 +95,8 @@ The first two columns alternated, after an outage of 25 s. The last is from anot
 | The leader runs for a fortieth of the time | | 1.5, 1.9, 2.1 | 1.4, 0.6, 0.7 |
 | Slowest short run in any of these | 12.4, 8.0, 7.9 | 9.1, 9.3, 6.7 | 10.0, 5.0, 6.1 |
 
+Two more runs at 282a775, with `--outage-seconds 20`, gave a slowest `status` of 1.95 and 1.87 s, both after the restart of storage, and a slowest short run of 6.9 and 7.0 s. No call failed.
+
 In the last column no call failed, and the two undisturbed runs had 442 calls of `status`, all within 1.7 s. The changes were measured in these two groups, and not one by one.
 After a long outage of a whole group, workers now resume up to 2 s later.
 
