@@ -2,7 +2,7 @@
 
 namespace heddle::compiler {
 
-void AssertionRecords::note_macro(std::string_view name, bool is_defined) {
+void AssertionRecords::record_macro(std::string_view name, bool is_defined) {
   if (name != "NDEBUG") return;
   is_ndebug_defined_ = is_defined;
   was_ndebug_defined_ |= is_defined;

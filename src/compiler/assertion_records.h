@@ -11,7 +11,7 @@ namespace heddle::compiler {
 class AssertionRecords {
  public:
   // For each #define and #undef, in order, those of the command line included.
-  void note_macro(std::string_view name, bool is_defined);
+  void record_macro(std::string_view name, bool is_defined);
   std::string format_assembly(std::string_view unit_path) const;
 
  private:

@@ -73,7 +73,7 @@ struct ControlPlan {
   }
 };
 
-struct ControlFidelity {
+struct ControlConformance {
   // How far the plan's failing_thread has come.
   enum class Progress : uint32_t { kBeforeLastSharedRead, kAfterLastSharedRead, kAfterFailingStep };
 

@@ -191,7 +191,7 @@ struct BatchRequest {
   Guide guide;  // For Mode::kReplay.
   TimeControl time_control = TimeControl::kNone;
   // For Mode::kReplay. If set, the schedule takes the entries of `control_plan`. Its result has a
-  // control_plan and a control_fidelity, and has time_jumps even if no check fails.
+  // control_plan and a control_conformance, and has time_jumps even if no check fails.
   bool tracks_control_plan = false;
   ControlPlan control_plan;
   // For Mode::kReplay, with only prefixes and a trace_detail. The root then leaves a checkpoint: a
@@ -412,20 +412,21 @@ struct ScheduleResult {
   // For the root: a hash of guest memory after the step that creates the first thread.
   uint64_t initial_state_hash = 0;
   ControlPlan control_plan;
-  ControlFidelity control_fidelity;
+  ControlConformance control_conformance;
   std::vector<FaultNote> fault_notes;  // With TraceDetail::kStepsAndStacks.
   CrashState crash_state;              // If the schedule has ended with a crash or a power loss.
   std::vector<ThreadId>
       step_processes;  // For each of `step_stacks`, the first thread of its process.
   std::vector<uint64_t> missing_watched_addresses;  // For Session::watched_addresses.
   uint64_t death_site = 0;  // If the failure of a child has ended the schedule; see DeathRules.
-  // Only the executor sets it: the ControlSchedules::Verdict on a failed check of a recovery run.
-  std::optional<uint8_t> recovery_timing_verdict;
+  // Only the executor sets it: the ControlSchedules::FailureCause on a failed check of a recovery
+  // run.
+  std::optional<uint8_t> recovery_failure_cause;
 
   void visit_fields(auto& visit) {
     visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks,
           step_calls, high_words, deviations, extended_step_count, restricted_loops, time_jumps,
-          queried_name_mask, absent_paths, initial_state_hash, control_plan, control_fidelity,
+          queried_name_mask, absent_paths, initial_state_hash, control_plan, control_conformance,
           fault_notes, crash_state, missing_watched_addresses, death_site, step_processes);
   }
 };

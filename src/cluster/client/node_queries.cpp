@@ -13,7 +13,7 @@ constexpr int64_t kDrainPollIntervalMs = 200;
 // A coordinator may learn of a drain late, so only this many consecutive polls show that it ended.
 constexpr int kMaxInServicePollCount = 25;
 
-struct NodeSurvey {
+struct NodeQueryState {
   ClusterStatus status;
   std::map<std::string, WorkerStatus> workers_by_name;  // The most recent heartbeat of each.
 
@@ -61,39 +61,38 @@ void wait_until_drained(Client& client, const TaskScope& scope, const std::strin
 
 void Client::get_cluster_status(Callback<ClusterStatus> on_status) {
   const std::vector<std::string>& names = connection_->options.coordinator_names;
-  const auto survey = std::make_shared<NodeSurvey>();
+  const auto state = std::make_shared<NodeQueryState>();
   const Callback<> on_answer = join_callbacks(
-      names.size() + 1, [this, survey, on_status,
+      names.size() + 1, [this, state, on_status,
                          version = connection_->ledger.get_storage_map().version](const Result<>&) {
-        for (auto& [name, worker] : survey->workers_by_name)
-          survey->status.workers.push_back(std::move(worker));
+        for (auto& [name, worker] : state->workers_by_name)
+          state->status.workers.push_back(std::move(worker));
         // Numbered names sort numerically.
-        std::ranges::stable_sort(survey->status.workers, {}, [](const WorkerStatus& worker) {
+        std::ranges::stable_sort(state->status.workers, {}, [](const WorkerStatus& worker) {
           return worker.node_name.size();
         });
         LedgerClient& ledger = connection_->ledger;
-        ledger.update_storage_map(survey->status.storage_map);
-        survey->status.storage_map = ledger.get_storage_map();
-        if (ledger.get_storage_map().version == version)
-          return on_status(std::move(survey->status));
+        ledger.update_storage_map(state->status.storage_map);
+        state->status.storage_map = ledger.get_storage_map();
+        if (ledger.get_storage_map().version == version) return on_status(std::move(state->status));
         ledger.get_storage_status(
-            [survey, on_status](Result<std::vector<StorageStatus>> storage_nodes) {
-              survey->status.storage_nodes = std::move(storage_nodes.get_value());
-              on_status(std::move(survey->status));
+            [state, on_status](Result<std::vector<StorageStatus>> storage_nodes) {
+              state->status.storage_nodes = std::move(storage_nodes.get_value());
+              on_status(std::move(state->status));
             });
       });
 
   connection_->ledger.get_storage_status([=](Result<std::vector<StorageStatus>> storage_nodes) {
-    survey->status.storage_nodes = std::move(storage_nodes.get_value());
+    state->status.storage_nodes = std::move(storage_nodes.get_value());
     on_answer(std::monostate{});
   });
   const v1::ClusterQuery query;
   for (size_t index = 0; index < names.size(); ++index) {
-    survey->status.coordinators.push_back({names[index]});
+    state->status.coordinators.push_back({names[index]});
     const auto on_response = [=](Result<v1::GetNodesResponse> response) {
       const Result<> added =
-          capture_result([&] { survey->add_response(index, response.get_value()); });
-      if (!added.is_ok()) survey->status.coordinators[index].error = added.get_error().what();
+          capture_result([&] { state->add_response(index, response.get_value()); });
+      if (!added.is_ok()) state->status.coordinators[index].error = added.get_error().what();
       on_answer(std::monostate{});
     };
     call_method(connection_->transport, names[index], kGetNodesMethod, query, kNodeQueryTimeoutMs,

@@ -1,8 +1,8 @@
 heddle_add_component(coordinator
   SOURCES active_run.cpp batch_planner.cpp catalog.cpp catalog_entry.cpp catalog_migration.cpp
-          coordinator.cpp demand_monitor.cpp estimate_requests.cpp housekeeper.cpp membership.cpp placement.cpp
-          program_queue.cpp program_state.cpp program_survey.cpp progress.cpp range_planner.cpp
-          retry_policy.cpp run_planner.cpp run_service.cpp run_survey.cpp scheduler.cpp
+          coordinator.cpp demand_monitor.cpp estimate_requests.cpp maintenance_tasks.cpp membership.cpp placement.cpp
+          program_queue.cpp program_state.cpp program_snapshot.cpp progress.cpp range_planner.cpp
+          retry_policy.cpp run_planner.cpp run_service.cpp run_snapshot.cpp cluster_scheduler.cpp
           slot_assigner.cpp stall_monitor.cpp storage_manager.cpp
           subtree_selector.cpp upload_collector.cpp
           work_estimator.cpp worker_availability.cpp worker_registry.cpp

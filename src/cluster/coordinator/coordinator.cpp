@@ -27,13 +27,13 @@ class Coordinator::Service {
                   [this, &transport] { announce_catalog_change(transport); }}),
         membership_(loop, metadata, options_, [this] { scheduler_.request_round(); }),
         workers_(loop, std::bind_front(&Service::handle_worker_event, this)),
-        housekeeper_(ledger_, catalog_, membership_, options_.retention),
+        maintenance_tasks_(ledger_, catalog_, membership_, options_.retention),
         scheduler_(loop, options_, catalog_, membership_, workers_, runs_),
         stall_monitor_(ledger_, membership_, workers_, runs_),
         storage_manager_(transport, {options_, ledger_, catalog_, membership_, runs_}),
         run_service_(loop, transport,
                      {ledger_, catalog_, runs_, scheduler_, stall_monitor_, storage_manager_,
-                      housekeeper_, options_.check_storage}) {
+                      maintenance_tasks_, options_.check_storage}) {
     serve_method(transport, kHeartbeatMethod, std::bind_front(&Service::handle_heartbeat, this));
     serve_method(transport, kGetNodesMethod, std::bind_front(&Service::get_nodes, this));
     serve_method(transport, kDrainWorkerMethod, std::bind_front(&Service::drain_worker, this));
@@ -78,9 +78,10 @@ class Coordinator::Service {
       return run == nullptr || run->is_sealed() ||
              run->generation != entry.second->get_info().generation;
     });
-    const ActiveRunContext context{ledger_, catalog_, options_.coordinator_names.size(),
-                                   [this] { scheduler_.request_round(); },
-                                   std::bind_front(&Housekeeper::forget_uploads, &housekeeper_)};
+    const ActiveRunContext context{
+        ledger_, catalog_, options_.coordinator_names.size(),
+        [this] { scheduler_.request_round(); },
+        std::bind_front(&MaintenanceTasks::forget_uploads, &maintenance_tasks_)};
     for (const auto& [run_id, info] : catalog_.get_runs()) {
       if (info.is_sealed()) continue;
       std::unique_ptr<ActiveRun>& run = runs_[run_id];
@@ -124,7 +125,7 @@ class Coordinator::Service {
         scheduler_.request_round();
       }
     }
-    if (event.has_uploaded_run_id()) housekeeper_.record_upload(event.uploaded_run_id());
+    if (event.has_uploaded_run_id()) maintenance_tasks_.record_upload(event.uploaded_run_id());
   }
 
   void get_nodes(const v1::ClusterQuery& /*request*/,
@@ -171,9 +172,9 @@ class Coordinator::Service {
   Catalog catalog_;
   Membership membership_;
   WorkerRegistry workers_;
-  Housekeeper housekeeper_;
+  MaintenanceTasks maintenance_tasks_;
   ActiveRunMap runs_;
-  Scheduler scheduler_;
+  ClusterScheduler scheduler_;
   StallMonitor stall_monitor_;
   StorageManager storage_manager_;
   RunService run_service_;

@@ -7,11 +7,12 @@ namespace heddle {
 namespace {
 
 // Returns false if no slot can run the estimate.
-bool send_estimate_command(const ProgramSurvey& survey, int64_t time_budget_ms, int64_t now_ms) {
-  const auto slot = std::ranges::find_if(survey.slots, [](const SlotHandle& candidate) {
+bool send_estimate_command(const ProgramSnapshot& snapshot, int64_t time_budget_ms,
+                           int64_t now_ms) {
+  const auto slot = std::ranges::find_if(snapshot.slots, [](const SlotHandle& candidate) {
     return candidate.get_report().is_warm() && candidate.worker->accepts_commands();
   });
-  if (slot == survey.slots.end()) return false;
+  if (slot == snapshot.slots.end()) return false;
   v1::HeartbeatResponse commands;
   v1::EstimateCommand& command = *commands.add_estimates();
   command.set_slot_index(slot->slot_index);
@@ -22,17 +23,17 @@ bool send_estimate_command(const ProgramSurvey& survey, int64_t time_budget_ms, 
 
 }  // namespace
 
-void request_prediction(const ProgramSurvey& survey, const RoundContext& context) {
-  ProgramState& program = *survey.program;
+void request_prediction(const ProgramSnapshot& snapshot, const RoundContext& context) {
+  ProgramState& program = *snapshot.program;
   if (!program.is_sampling() && !program.get_tree_estimate() && program.schedule_time_ms > 0 &&
       context.age_ms >= program.next_prediction_age_ms &&
-      send_estimate_command(survey, 0, context.now_ms)) {
+      send_estimate_command(snapshot, 0, context.now_ms)) {
     program.next_prediction_age_ms = context.age_ms + kTuning.estimates.prediction_retry_delay_ms;
   }
 }
 
-void request_probes(const ActiveRun& run, const ProgramSurvey& survey, int64_t now_ms) {
-  ProgramState& program = *survey.program;
+void request_probes(const ActiveRun& run, const ProgramSnapshot& snapshot, int64_t now_ms) {
+  ProgramState& program = *snapshot.program;
   const int64_t first_delay_ms = program.get_plan().needs_probes
                                      ? kTuning.rounds.period_ms
                                      : kTuning.estimates.first_probe_delay_ms;
@@ -48,7 +49,7 @@ void request_probes(const ActiveRun& run, const ProgramSurvey& survey, int64_t n
       program.get_plan().needs_probes && program.last_estimate_active_time_ms == 0;
   const double min_probed_core_ms = is_plan_uncertain ? kTuning.estimates.min_planned_core_ms
                                                       : horizon_ms * program.busy_slot_count;
-  if (work && survey.is_last_pass_open() && work->core_ms < min_probed_core_ms) {
+  if (work && snapshot.is_last_pass_open() && work->core_ms < min_probed_core_ms) {
     return;
   }
   const int64_t time_budget_ms = std::clamp(
@@ -56,7 +57,7 @@ void request_probes(const ActiveRun& run, const ProgramSurvey& survey, int64_t n
           std::llround(kTuning.estimates.sufficient_probe_count * program.schedule_time_ms),
           program.service_core_ms / 100, program.service_core_ms / 30),
       kTuning.estimates.min_budget_ms, kTuning.estimates.max_budget_ms);
-  if (send_estimate_command(survey, time_budget_ms, now_ms)) {
+  if (send_estimate_command(snapshot, time_budget_ms, now_ms)) {
     program.last_estimate_active_time_ms = program.active_time_ms;
   }
 }

@@ -66,10 +66,10 @@ void ProgramQueue::update_plan(const RunCapacity& capacity, int64_t now_ms) {
 }
 
 // Programs that wait for a retry must not hide the others, and may be many. So they do not count,
-// and in a long order they are surveyed only once per plan.
-void ProgramQueue::select_programs(size_t count, std::map<uint32_t, ProgramSurvey>& surveys) {
+// and in a long order they are evaluated only once per plan.
+void ProgramQueue::select_programs(size_t count, std::map<uint32_t, ProgramSnapshot>& snapshots) {
   for (const uint32_t index : std::exchange(changed_indexes_, {})) {
-    surveys[index].program = &programs_[index];
+    snapshots[index].program = &programs_[index];
   }
   const bool includes_retries = std::exchange(is_plan_new_, false) || slot_order_.size() <= count;
   for (auto index = slot_order_.begin(); index != slot_order_.end() && count > 0;) {
@@ -79,28 +79,28 @@ void ProgramQueue::select_programs(size_t count, std::map<uint32_t, ProgramSurve
       continue;
     }
     if (entry.batch_count == 0 && (includes_retries || !entry.awaits_retry)) {
-      ProgramSurvey& survey = surveys[*index];
-      survey.program = &programs_[*index];
-      survey.accepts_slots = true;
+      ProgramSnapshot& snapshot = snapshots[*index];
+      snapshot.program = &programs_[*index];
+      snapshot.accepts_slots = true;
       count -= !entry.awaits_retry;
     }
     ++index;
   }
 }
 
-void ProgramQueue::record_survey(uint32_t program_index, const ProgramSurvey& survey) {
+void ProgramQueue::record_snapshot(uint32_t program_index, const ProgramSnapshot& snapshot) {
   Entry& entry = entries_[program_index];
-  if (survey.program->is_finished) {
+  if (snapshot.program->is_finished) {
     finished_count_ += !std::exchange(entry.is_finished, true);
     return;
   }
-  entry.is_assigned = !survey.slots.empty() || !survey.leases.empty();
-  entry.awaits_retry = survey.awaits_retry();
+  entry.is_assigned = !snapshot.slots.empty() || !snapshot.leases.empty();
+  entry.awaits_retry = snapshot.awaits_retry();
   // A restarted worker's slots and leases vanish without an event.
-  if (entry.is_assigned || survey.awaits_refresh) mark_changed(program_index);
-  if (entry.is_assigned || !survey.program->is_batchable) {
+  if (entry.is_assigned || snapshot.awaits_refresh) mark_changed(program_index);
+  if (entry.is_assigned || !snapshot.program->is_batchable) {
     add_to_plan(program_index);
-  } else if (!entry.is_planned && entry.batch_count == 0 && !survey.awaits_refresh) {
+  } else if (!entry.is_planned && entry.batch_count == 0 && !snapshot.awaits_refresh) {
     enqueue_new_program(program_index);
   }
 }

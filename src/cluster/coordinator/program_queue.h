@@ -1,6 +1,6 @@
 // Keeps the cost of a round independent of a run's number of programs.
 //
-// A round surveys only the programs that have slots or leases, those that have changed, and the
+// A round evaluates only the programs that have slots or leases, those that have changed, and the
 // first of the plan's order. In a run with batches, a program starts outside the plan and gets one
 // batch item. It enters the plan only if that leaves work, and goes on in batches while its units
 // are short.
@@ -8,7 +8,7 @@
 
 #include <deque>
 
-#include "cluster/coordinator/program_survey.h"
+#include "cluster/coordinator/program_snapshot.h"
 
 namespace heddle {
 
@@ -18,11 +18,11 @@ class ProgramQueue {
   explicit ProgramQueue(std::vector<ProgramState>& programs) : programs_(programs) {}
 
   bool is_started() const { return !entries_.empty(); }
-  // Precedes the first plan, survey and batch.
+  // Precedes the first plan, snapshot and batch.
   void start_queue(bool uses_batches);
   bool is_finished() const { return is_started() && finished_count_ == programs_.size(); }
 
-  // Makes the next round survey the program.
+  // Makes the next round evaluate the program.
   void mark_changed(uint32_t program_index) { changed_indexes_.insert(program_index); }
   // Adds the program to the next plan, and makes that due.
   void mark_estimated(uint32_t program_index);
@@ -30,10 +30,11 @@ class ProgramQueue {
   bool is_plan_due(bool is_periodic, int64_t now_ms) const;
   void update_plan(const RunCapacity& capacity, int64_t now_ms);
 
-  // Adds to `surveys` the changed programs, and the first `count` that wait for slots of their own.
-  void select_programs(size_t count, std::map<uint32_t, ProgramSurvey>& surveys);
-  // Call it after survey_program.
-  void record_survey(uint32_t program_index, const ProgramSurvey& survey);
+  // Adds to `snapshots` the changed programs, and the first `count` that wait for slots of their
+  // own.
+  void select_programs(size_t count, std::map<uint32_t, ProgramSnapshot>& snapshots);
+  // Call it after evaluate_program.
+  void record_snapshot(uint32_t program_index, const ProgramSnapshot& snapshot);
 
   // An upper bound on the number of programs that wait for a batch.
   size_t count_batchable_programs() const { return new_indexes_.size() + batch_order_.size(); }
@@ -53,7 +54,7 @@ class ProgramQueue {
     bool is_new = false;      // It is in new_indexes_.
     bool is_planned = false;  // It is in planned_indexes_, or is finished.
     bool is_finished = false;
-    // As of its last survey.
+    // As of its last snapshot.
     bool is_assigned = false;  // It has a slot or a lease.
     bool awaits_retry = false;
   };

@@ -32,7 +32,7 @@ struct PassState {
   // chain (see subtree_selector.h), or else the end of its range.
   void record_continuation(const std::string& worker_name, const v1::LeaseReport& lease);
   std::map<Prefix, SlotId> slots_by_continuation;
-  bool uses_chains = false;  // As of the last survey.
+  bool uses_chains = false;  // As of the last snapshot.
   // The first key of a grant that was left to another coordinator, and since when.
   std::optional<Prefix> deferred_key;
   int64_t deferral_time_ms = 0;

@@ -9,11 +9,11 @@
 namespace heddle {
 namespace {
 
-bool owns_key(const ProgramSurvey& survey, const RoundContext& context, const Prefix& key) {
-  return context.membership.owns_partition(survey.program->get_partition_number(key));
+bool owns_key(const ProgramSnapshot& snapshot, const RoundContext& context, const Prefix& key) {
+  return context.membership.owns_partition(snapshot.program->get_partition_number(key));
 }
 
-std::optional<FreeRange> find_free_range(const PassSurvey& pass, const Prefix& begin_key) {
+std::optional<FreeRange> find_free_range(const PassSnapshot& pass, const Prefix& begin_key) {
   const auto free = std::ranges::find_if(
       pass.free_ranges, [&](const FreeRange& other) { return other.range.begin == begin_key; });
   return free == pass.free_ranges.end() ? std::nullopt : std::optional(*free);
@@ -21,11 +21,11 @@ std::optional<FreeRange> find_free_range(const PassSurvey& pass, const Prefix& b
 
 class GrantPlanner {
  public:
-  GrantPlanner(const ProgramSurvey& survey, const RoundContext& context, int64_t min_piece_ms)
-      : survey_(survey), context_(context), min_piece_ms_(min_piece_ms) {
-    for (const SlotHandle& slot : survey.slots) {
+  GrantPlanner(const ProgramSnapshot& snapshot, const RoundContext& context, int64_t min_piece_ms)
+      : snapshot_(snapshot), context_(context), min_piece_ms_(min_piece_ms) {
+    for (const SlotHandle& slot : snapshot.slots) {
       if (!slot.get_report().is_idle() || !slot.worker->accepts_commands() ||
-          survey.failing_workers.contains(slot.worker->get_name())) {
+          snapshot.failing_workers.contains(slot.worker->get_name())) {
         continue;
       }
       idle_slots_.insert(slot.get_report().is_warm() ? idle_slots_.begin() : idle_slots_.end(),
@@ -38,23 +38,23 @@ class GrantPlanner {
       const Lease& lease = *handle.lease;
       return lease.is_running() &&
              (!lease.report.has_estimate() ||
-              handle.get_remaining_ms() >= survey.program->startup_ms ||
-              context.now_ms - lease.start_time_ms >= 4 * survey.program->startup_ms);
+              handle.get_remaining_ms() >= snapshot.program->startup_ms ||
+              context.now_ms - lease.start_time_ms >= 4 * snapshot.program->startup_ms);
     };
-    finishing_slot_count_ = std::ranges::count_if(survey.slots, is_busy) -
-                            std::ranges::count_if(survey.leases, is_long);
+    finishing_slot_count_ = std::ranges::count_if(snapshot.slots, is_busy) -
+                            std::ranges::count_if(snapshot.leases, is_long);
   }
 
   size_t plan_commands() {
-    for (auto first = survey_.open_passes.begin(); first != survey_.open_passes.end();) {
-      const auto end = std::find_if(first, survey_.open_passes.end(), [&](const PassSurvey& open) {
-        return open.pass.max_length != first->pass.max_length;
-      });
+    for (auto first = snapshot_.open_passes.begin(); first != snapshot_.open_passes.end();) {
+      const auto end = std::find_if(
+          first, snapshot_.open_passes.end(),
+          [&](const PassSnapshot& open) { return open.pass.max_length != first->pass.max_length; });
       plan_length({first, end});
       first = end;
     }
     for (const auto& [lease_id, split] : splits_) {
-      if (!owns_key(survey_, context_, split.handle.lease->range.begin)) continue;
+      if (!owns_key(snapshot_, context_, split.handle.lease->range.begin)) continue;
       v1::HeartbeatResponse commands;
       v1::SplitCommand& command = *commands.add_splits();
       command.set_lease_id(lease_id);
@@ -79,29 +79,29 @@ class GrantPlanner {
   int64_t get_min_duration_ms(const SlotHandle& slot) const {
     return slot.get_report().is_warm()
                ? 0
-               : kTuning.pieces.min_startups_if_cold * survey_.program->startup_ms;
+               : kTuning.pieces.min_startups_if_cold * snapshot_.program->startup_ms;
   }
 
   // `passes` have one max_length.
-  void plan_length(std::span<const PassSurvey> passes) {
-    for (const PassSurvey& pass : passes) {
+  void plan_length(std::span<const PassSnapshot> passes) {
+    for (const PassSnapshot& pass : passes) {
       grant_free_ranges(pass);
       reserve_slots_for_pending_splits(pass);
-      plan_splits(pass,
-                  std::max(survey_.program->scale_piece_duration(kTuning.pieces.coarse_duration_ms),
-                           min_piece_ms_));
+      plan_splits(
+          pass, std::max(snapshot_.program->scale_piece_duration(kTuning.pieces.coarse_duration_ms),
+                         min_piece_ms_));
     }
-    for (const PassSurvey& pass : passes) plan_splits(pass, min_piece_ms_);
+    for (const PassSnapshot& pass : passes) plan_splits(pass, min_piece_ms_);
   }
 
-  void grant_free_ranges(const PassSurvey& pass) {
+  void grant_free_ranges(const PassSnapshot& pass) {
     if (idle_slots_.empty()) return;
-    PassState& state = survey_.program->passes[pass.pass];
-    for (const LeaseHandle& handle : survey_.leases) {
+    PassState& state = snapshot_.program->passes[pass.pass];
+    for (const LeaseHandle& handle : snapshot_.leases) {
       if (handle.get_pass() != pass.pass || handle.lease->is_running()) continue;
       state.record_continuation(handle.worker->get_name(), handle.lease->report);
     }
-    SubtreeSelector selector(*survey_.program, pass, collect_plannable_keys(pass, state));
+    SubtreeSelector selector(*snapshot_.program, pass, collect_plannable_keys(pass, state));
     deferred_key_.reset();
     grant_continuations(pass, state, selector);
     grant_whole_ranges(pass, selector);
@@ -116,7 +116,7 @@ class GrantPlanner {
 
   // Returns the free keys without retries. After a deferral timeout, it omits the partitions of the
   // other coordinators.
-  RangeSet collect_plannable_keys(const PassSurvey& pass, const PassState& state) const {
+  RangeSet collect_plannable_keys(const PassSnapshot& pass, const PassState& state) const {
     const bool plans_alone =
         state.deferred_key &&
         context_.now_ms - state.deferral_time_ms > kTuning.pieces.deferral_timeout_ms &&
@@ -125,7 +125,7 @@ class GrantPlanner {
         });
     RangeSet keys;
     for (const FreeRange& free : pass.free_ranges) {
-      if (!free.is_retry && (!plans_alone || owns_key(survey_, context_, free.range.begin))) {
+      if (!free.is_retry && (!plans_alone || owns_key(snapshot_, context_, free.range.begin))) {
         keys.insert(free.range);
       }
     }
@@ -134,7 +134,7 @@ class GrantPlanner {
 
   // Gives each continuation to its slot, whose process can predict those schedules. The remaining
   // ones go to another slot of the same worker, which shares the cached segments.
-  void grant_continuations(const PassSurvey& pass, const PassState& state,
+  void grant_continuations(const PassSnapshot& pass, const PassState& state,
                            SubtreeSelector& selector) {
     for (const bool requires_same_slot : {true, false}) {
       for (const auto& [key, slot_id] : state.slots_by_continuation) {
@@ -160,11 +160,11 @@ class GrantPlanner {
   }
 
   // Grants the retries, and the free ranges of a pass without chains.
-  void grant_whole_ranges(const PassSurvey& pass, const SubtreeSelector& selector) {
+  void grant_whole_ranges(const PassSnapshot& pass, const SubtreeSelector& selector) {
     for (const FreeRange& free : pass.free_ranges) {
       if (!free.is_retry && (pass.uses_chains || !selector.is_free(free.range.begin))) continue;
       const auto slot = std::ranges::find_if(idle_slots_, [&](const SlotHandle& candidate) {
-        return !free.is_retry || !survey_.program->retries.has_attempted_range(
+        return !free.is_retry || !snapshot_.program->retries.has_attempted_range(
                                      pass.pass, candidate.worker->get_name(), free.range);
       });
       if (slot == idle_slots_.end()) continue;
@@ -173,7 +173,7 @@ class GrantPlanner {
       }
       // A cold slot runs the root by itself, and stays cold if no worker can run it.
       if (!slot->get_report().is_warm() && !free.range.begin.empty() &&
-          survey_.program->awaits_root())
+          snapshot_.program->awaits_root())
         continue;
       if (!free.duration_ms && !slot->get_report().is_warm() && finishing_slot_count_ > 0) {
         --finishing_slot_count_;
@@ -186,7 +186,7 @@ class GrantPlanner {
   // Reserves `slot` for `free`. The owner of the range's partition sends the grant.
   void plan_grant(const std::deque<SlotHandle>::iterator& slot, PassId pass,
                   const FreeRange& free) {
-    if (free.is_retry || owns_key(survey_, context_, free.range.begin)) {
+    if (free.is_retry || owns_key(snapshot_, context_, free.range.begin)) {
       grant_range(*slot, pass, free);
     } else if (!deferred_key_) {
       deferred_key_ = free.range.begin;
@@ -198,13 +198,14 @@ class GrantPlanner {
     v1::HeartbeatResponse commands;
     v1::GrantCommand& grant = *commands.add_grants();
     grant.set_slot_index(slot.slot_index);
-    v1::LeaseReport& lease = *grant.mutable_lease() = survey_.program->make_lease(pass, free.range);
+    v1::LeaseReport& lease = *grant.mutable_lease() =
+        snapshot_.program->make_lease(pass, free.range);
     lease.set_lease_id(context_.loop.generate_random_number());
     lease.set_slot_index(slot.slot_index);
     lease.set_has_estimate(free.duration_ms.has_value());
     lease.set_remaining_ms(free.duration_ms.value_or(0));
     // A retry is to depend on no other worker.
-    const auto& ancestors = survey_.program->passes[pass].piece_ancestors;
+    const auto& ancestors = snapshot_.program->passes[pass].piece_ancestors;
     if (const auto entry = ancestors.find(free.range.begin);
         entry != ancestors.end() && !free.is_retry) {
       grant.set_ancestors(*entry->second);
@@ -213,7 +214,7 @@ class GrantPlanner {
     ++grant_count_;
   }
 
-  void reserve_slots_for_pending_splits(const PassSurvey& pass) {
+  void reserve_slots_for_pending_splits(const PassSnapshot& pass) {
     for (const LeaseHandle& handle : pass.running_leases) {
       if (handle.worker->get_silence_ms(context_.now_ms) > kTuning.pieces.split_timeout_ms)
         continue;
@@ -225,7 +226,7 @@ class GrantPlanner {
   }
 
   // Gives each idle slot to the lease whose pieces then remain longest.
-  void plan_splits(const PassSurvey& pass, int64_t min_piece_ms) {
+  void plan_splits(const PassSnapshot& pass, int64_t min_piece_ms) {
     if (idle_slots_.empty()) return;
     std::vector<Split> heap;
     for (const LeaseHandle& handle : pass.running_leases) {
@@ -253,7 +254,7 @@ class GrantPlanner {
     }
   }
 
-  const ProgramSurvey& survey_;
+  const ProgramSnapshot& snapshot_;
   const RoundContext& context_;
   const int64_t min_piece_ms_;
   std::deque<SlotHandle> idle_slots_;  // Those without a plan, warm ones first.
@@ -264,9 +265,9 @@ class GrantPlanner {
   size_t grant_count_ = 0;
 };
 
-void truncate_lease(const ProgramSurvey& survey, const RoundContext& context,
+void truncate_lease(const ProgramSnapshot& snapshot, const RoundContext& context,
                     const LeaseHandle& handle, const KeyRange& excluded_range) {
-  if (!handle.worker->accepts_commands() || !owns_key(survey, context, handle.lease->range.begin))
+  if (!handle.worker->accepts_commands() || !owns_key(snapshot, context, handle.lease->range.begin))
     return;
   v1::HeartbeatResponse commands;
   v1::TruncateCommand& command = *commands.add_truncations();
@@ -277,8 +278,8 @@ void truncate_lease(const ProgramSurvey& survey, const RoundContext& context,
 
 // Leases overlap after a worker outlives its lease, or two coordinators own one partition. The one
 // with the lower cursor yields.
-void truncate_overlaps(const ProgramSurvey& survey, const RoundContext& context) {
-  std::vector<LeaseHandle> leases = survey.leases;
+void truncate_overlaps(const ProgramSnapshot& snapshot, const RoundContext& context) {
+  std::vector<LeaseHandle> leases = snapshot.leases;
   std::erase_if(leases, [](const LeaseHandle& handle) {
     return handle.is_expired || !handle.lease->is_running();
   });
@@ -287,15 +288,15 @@ void truncate_overlaps(const ProgramSurvey& survey, const RoundContext& context)
   });
   for (size_t index = 0; index < leases.size(); ++index) {
     const Lease& lease = *leases[index].lease;
-    const RangeSet& covered = survey.program->get_coverage(leases[index].get_pass()).covered;
+    const RangeSet& covered = snapshot.program->get_coverage(leases[index].get_pass()).covered;
     for (const KeyRange& range : covered.get_ranges({lease.cursor, lease.range.end})) {
-      truncate_lease(survey, context, leases[index], range);
+      truncate_lease(snapshot, context, leases[index], range);
     }
     if (index + 1 == leases.size()) break;
     const Lease& next = *leases[index + 1].lease;
     if (leases[index + 1].get_pass() == leases[index].get_pass() &&
         next.range.begin < lease.range.end) {
-      truncate_lease(survey, context, leases[index], next.range);
+      truncate_lease(snapshot, context, leases[index], next.range);
     }
   }
 }
@@ -303,47 +304,48 @@ void truncate_overlaps(const ProgramSurvey& survey, const RoundContext& context)
 // Ends the leases of passes that a change of the deepening limit has dropped or postponed.
 // A pass that this coordinator closed while it was the leader keeps its leases: they are the new
 // leader's retries of blocked ranges.
-void truncate_unplanned_leases(const ProgramSurvey& survey, const RoundContext& context) {
-  for (const LeaseHandle& handle : survey.leases) {
+void truncate_unplanned_leases(const ProgramSnapshot& snapshot, const RoundContext& context) {
+  for (const LeaseHandle& handle : snapshot.leases) {
     if (handle.is_expired || !handle.lease->is_running()) continue;
-    if (std::ranges::count(survey.open_passes, handle.get_pass(), &PassSurvey::pass) > 0) continue;
-    if (survey.program->is_postponed(handle.lease->report) ||
-        std::ranges::count(survey.program->get_planned_passes(), handle.get_pass()) == 0) {
-      truncate_lease(survey, context, handle, {});
+    if (std::ranges::count(snapshot.open_passes, handle.get_pass(), &PassSnapshot::pass) > 0)
+      continue;
+    if (snapshot.program->is_postponed(handle.lease->report) ||
+        std::ranges::count(snapshot.program->get_planned_passes(), handle.get_pass()) == 0) {
+      truncate_lease(snapshot, context, handle, {});
     }
   }
 }
 
-void truncate_at_subtree_ends(const ProgramSurvey& survey, const RoundContext& context) {
-  for (const PassSurvey& pass : survey.open_passes) {
+void truncate_at_subtree_ends(const ProgramSnapshot& snapshot, const RoundContext& context) {
+  for (const PassSnapshot& pass : snapshot.open_passes) {
     if (!pass.uses_chains) continue;
     for (const LeaseHandle& handle : pass.running_leases) {
       const std::optional<Prefix> end = find_current_subtree_end(*handle.lease);
       if (!end || *end >= handle.lease->range.end) continue;
-      truncate_lease(survey, context, handle, {*end, handle.lease->range.end});
+      truncate_lease(snapshot, context, handle, {*end, handle.lease->range.end});
     }
   }
 }
 
-void preempt_higher_passes(const ProgramSurvey& survey, const RoundContext& context) {
-  if (survey.program->busy_slot_count < survey.slots.size()) return;
+void preempt_higher_passes(const ProgramSnapshot& snapshot, const RoundContext& context) {
+  if (snapshot.program->busy_slot_count < snapshot.slots.size()) return;
   const int64_t length_piece_ms =
-      std::max(survey.program->scale_piece_duration(kTuning.pieces.length_preemption_duration_ms),
+      std::max(snapshot.program->scale_piece_duration(kTuning.pieces.length_preemption_duration_ms),
                2 * context.min_piece_ms);
   const int64_t piece_ms =
-      survey.program->scale_piece_duration(kTuning.pieces.preemption_duration_ms);
+      snapshot.program->scale_piece_duration(kTuning.pieces.preemption_duration_ms);
   int64_t preempted_count = 0;
   int64_t spare_piece_count = 0;         // In the lower passes.
   int64_t spare_length_piece_count = 0;  // The same, for a pass of a higher length than theirs.
   uint32_t max_length = 0;
-  for (const PassSurvey& pass : survey.open_passes) {
+  for (const PassSnapshot& pass : snapshot.open_passes) {
     if (std::exchange(max_length, pass.pass.max_length) != pass.pass.max_length) {
       spare_piece_count = spare_length_piece_count;
     }
     for (const LeaseHandle& handle : pass.running_leases) {
       if (preempted_count >= spare_piece_count) break;
       if (handle.get_remaining_ms() < piece_ms) continue;
-      truncate_lease(survey, context, handle, {});
+      truncate_lease(snapshot, context, handle, {});
       ++preempted_count;
     }
     const int64_t retry_count = std::ranges::count_if(pass.free_ranges, &FreeRange::is_retry);
@@ -355,16 +357,16 @@ void preempt_higher_passes(const ProgramSurvey& survey, const RoundContext& cont
 
 }  // namespace
 
-size_t plan_grants_and_splits(const ProgramSurvey& survey, const RoundContext& context,
+size_t plan_grants_and_splits(const ProgramSnapshot& snapshot, const RoundContext& context,
                               int64_t min_piece_ms) {
-  return survey.slots.empty() ? 0 : GrantPlanner(survey, context, min_piece_ms).plan_commands();
+  return snapshot.slots.empty() ? 0 : GrantPlanner(snapshot, context, min_piece_ms).plan_commands();
 }
 
-void plan_truncations(const ProgramSurvey& survey, const RoundContext& context) {
-  truncate_overlaps(survey, context);
-  truncate_unplanned_leases(survey, context);
-  truncate_at_subtree_ends(survey, context);
-  preempt_higher_passes(survey, context);
+void plan_truncations(const ProgramSnapshot& snapshot, const RoundContext& context) {
+  truncate_overlaps(snapshot, context);
+  truncate_unplanned_leases(snapshot, context);
+  truncate_at_subtree_ends(snapshot, context);
+  preempt_higher_passes(snapshot, context);
 }
 
 }  // namespace heddle

@@ -9,7 +9,7 @@
 #include <random>
 
 #include "cluster/coordinator/investigation.h"
-#include "cluster/coordinator/program_survey.h"
+#include "cluster/coordinator/program_snapshot.h"
 
 namespace heddle {
 

@@ -244,7 +244,7 @@ void RunService::remove_run(const v1::ChangeRunRequest& request,
     return true;
   };
   const auto on_outcome = [this, request, respond](const v1::ChangeOutcome& outcome) {
-    context_.housekeeper.free_deleted_run(request.run_id(), [=] { respond(outcome); });
+    context_.maintenance_tasks.free_deleted_run(request.run_id(), [=] { respond(outcome); });
   };
   context_.catalog.change_run(request, remove,
                               chain_callback<v1::ChangeOutcome>(respond, on_outcome));

@@ -1,8 +1,8 @@
 // The coordinator's RPCs that read and change runs.
 #pragma once
 
-#include "cluster/coordinator/housekeeper.h"
-#include "cluster/coordinator/scheduler.h"
+#include "cluster/coordinator/cluster_scheduler.h"
+#include "cluster/coordinator/maintenance_tasks.h"
 #include "cluster/coordinator/stall_monitor.h"
 #include "cluster/coordinator/storage_manager.h"
 
@@ -12,10 +12,10 @@ struct RunServiceContext {
   const LedgerClient& ledger;
   Catalog& catalog;
   const ActiveRunMap& runs;
-  const Scheduler& scheduler;
+  const ClusterScheduler& scheduler;
   const StallMonitor& stall_monitor;
   const StorageManager& storage_manager;
-  Housekeeper& housekeeper;
+  MaintenanceTasks& maintenance_tasks;
   EventLoop::Task check_storage;  // As in CoordinatorOptions.
 };
 

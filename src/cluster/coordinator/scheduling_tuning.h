@@ -18,8 +18,8 @@ struct SchedulingTuning {
     int64_t free_ranges_per_item = 4;
     // Plans of a run are this far apart per unfinished program with an estimate.
     double plan_interval_per_program_ms = 0.1;
-    // A round surveys this many waiting programs of a run more than the cluster has slots.
-    size_t extra_surveyed_program_count = 32;
+    // A round evaluates this many waiting programs of a run more than the cluster has slots.
+    size_t extra_evaluated_program_count = 32;
   } rounds;
 
   struct Batches {

@@ -17,12 +17,12 @@ PlacementRun describe_run(const RunInfo& run, uint32_t slot_count) {
   return description;
 }
 
-PlacementProgram describe_program(const ProgramSurvey& survey, const RoundContext& context) {
-  const ProgramState& program = *survey.program;
+PlacementProgram describe_program(const ProgramSnapshot& snapshot, const RoundContext& context) {
+  const ProgramState& program = *snapshot.program;
   PlacementProgram description{.demand = program.busy_slot_count,
                                .service_core_ms = program.service_core_ms,
                                .startup_ms = program.startup_ms,
-                               .excluded_workers = survey.failing_workers,
+                               .excluded_workers = snapshot.failing_workers,
                                .rank = program.get_plan().rank,
                                .order_ms = program.get_plan().order_ms};
   if (program.get_plan().is_unit_a_length) {
@@ -32,7 +32,7 @@ PlacementProgram describe_program(const ProgramSurvey& survey, const RoundContex
   }
 
   uint64_t retry_count = 0;
-  for (const PassSurvey& pass : survey.open_passes) {
+  for (const PassSnapshot& pass : snapshot.open_passes) {
     description.demand +=
         pass.count_spare_pieces(std::max(context.min_piece_ms, program.startup_ms));
     retry_count += std::ranges::count_if(pass.free_ranges, &FreeRange::is_retry);
@@ -41,15 +41,15 @@ PlacementProgram describe_program(const ProgramSurvey& survey, const RoundContex
       retry_count > 0 && retry_count + program.busy_slot_count == description.demand;
   if (!has_only_retries) {
     // Idle slots stay while the demand is about to grow.
-    if (survey.awaits_estimate ||
-        (!survey.is_last_pass_open() && !program.is_finished && description.demand == 0)) {
-      description.demand = std::max<uint64_t>(description.demand, survey.slots.size());
+    if (snapshot.awaits_estimate ||
+        (!snapshot.is_last_pass_open() && !program.is_finished && description.demand == 0)) {
+      description.demand = std::max<uint64_t>(description.demand, snapshot.slots.size());
     }
     return description;
   }
   // Only a slot of a worker that has not tried the first blocked range is of use.
-  const PassSurvey& pass = *std::ranges::find_if(
-      survey.open_passes, [](const PassSurvey& open) { return !open.free_ranges.empty(); });
+  const PassSnapshot& pass = *std::ranges::find_if(
+      snapshot.open_passes, [](const PassSnapshot& open) { return !open.free_ranges.empty(); });
   description.excluded_workers.merge(
       program.retries.list_attempting_workers(pass.pass, pass.free_ranges.front().range));
   return description;
@@ -58,7 +58,7 @@ PlacementProgram describe_program(const ProgramSurvey& survey, const RoundContex
 // Only a partition's owner grants its ranges, so a program needs one slot on a worker that reaches
 // all owners. Until it has one, this excludes the other workers, unless no such worker can run it.
 // Returns whether it has excluded them.
-bool exclude_partly_connected_workers(const ProgramSurvey& survey,
+bool exclude_partly_connected_workers(const ProgramSnapshot& snapshot,
                                       const std::map<std::string, WorkerState>& workers,
                                       std::set<std::string>& excluded_names) {
   const auto is_connected = [](const SlotHandle& slot) { return slot.worker->reaches_all_owners; };
@@ -66,7 +66,7 @@ bool exclude_partly_connected_workers(const ProgramSurvey& survey,
     return entry.second.accepts_work() && entry.second.reaches_all_owners &&
            !excluded_names.contains(entry.first);
   };
-  if (std::ranges::any_of(survey.slots, is_connected) ||
+  if (std::ranges::any_of(snapshot.slots, is_connected) ||
       std::ranges::none_of(workers, is_candidate)) {
     return false;
   }
@@ -97,9 +97,9 @@ SlotAssigner::SlotAssigner(WorkerRegistry& workers, const RoundContext& context)
         return entry.second.accepts_work() && !entry.second.reaches_all_owners;
       })) {}
 
-void SlotAssigner::assign_slots(const RunSurveyMap& surveys, bool allow_preemption) {
-  for (const auto& [run_id, survey] : surveys) {
-    if (survey.run->is_exploring()) add_run(survey);
+void SlotAssigner::assign_slots(const RunSnapshotMap& snapshots, bool allow_preemption) {
+  for (const auto& [run_id, snapshot] : snapshots) {
+    if (snapshot.run->is_exploring()) add_run(snapshot);
   }
   for (auto& [name, worker] : workers_.get_workers()) {
     for (int index = 0; index < worker.get_heartbeat().slots_size(); ++index) {
@@ -115,31 +115,31 @@ void SlotAssigner::assign_slots(const RunSurveyMap& surveys, bool allow_preempti
   }
 }
 
-void SlotAssigner::add_run(const RunSurvey& run_survey) {
-  ActiveRun& run = *run_survey.run;
+void SlotAssigner::add_run(const RunSnapshot& run_snapshot) {
+  ActiveRun& run = *run_snapshot.run;
   PlacementRun description = describe_run(run.get_info(), context_.slot_count);
   description.other_service_core_ms = run.service_core_ms;
   uint32_t batch_rank = kLastRank;
-  if (run_survey.is_surveyed) {
+  if (run_snapshot.is_evaluated) {
     BatchPlanner& batches = run.get_batch_planner();
-    if (auto demand = batches.describe_demand(run_survey.batch_slots, context_)) {
+    if (auto demand = batches.describe_demand(run_snapshot.batch_slots, context_)) {
       batch_rank = demand->rank;
       const std::vector<std::string>& excluded_workers = run.get_info().excluded_workers;
       demand->excluded_workers.insert(excluded_workers.begin(), excluded_workers.end());
       add_program(batches.get_assignment(), std::move(*demand));
     }
   }
-  for (const auto& [index, survey] : run_survey.programs) {
-    if (survey.program->is_finished || !survey.accepts_slots) continue;
-    PlacementProgram program = describe_program(survey, context_);
+  for (const auto& [index, snapshot] : run_snapshot.programs) {
+    if (snapshot.program->is_finished || !snapshot.accepts_slots) continue;
+    PlacementProgram program = describe_program(snapshot, context_);
     description.other_service_core_ms -= program.service_core_ms;
     // The units of batches are the cheapest of their rank.
     if (program.rank >= batch_rank && program.rank < kLastRank) ++program.rank;
-    if (has_failing_link_ && exclude_partly_connected_workers(survey, workers_.get_workers(),
+    if (has_failing_link_ && exclude_partly_connected_workers(snapshot, workers_.get_workers(),
                                                               program.excluded_workers)) {
       disconnected_indexes_.insert(assignments_.size());
     }
-    add_program(survey.program->get_assignment(), std::move(program));
+    add_program(snapshot.program->get_assignment(), std::move(program));
   }
   problem_.runs.push_back(description);
 }

@@ -1,9 +1,9 @@
-// Describes the surveys of one round as a PlacementProblem, and sends its solution to the workers
+// Describes the snapshots of one round as a PlacementProblem, and sends its solution to the workers
 // as assignments. Only the leader does this.
 #pragma once
 
 #include "cluster/coordinator/placement.h"
-#include "cluster/coordinator/run_survey.h"
+#include "cluster/coordinator/run_snapshot.h"
 
 namespace heddle {
 
@@ -12,10 +12,10 @@ class SlotAssigner {
   SlotAssigner(WorkerRegistry& workers, const RoundContext& context);
 
   // Call it once. Without `allow_preemption`, no busy slot moves.
-  void assign_slots(const RunSurveyMap& surveys, bool allow_preemption);
+  void assign_slots(const RunSnapshotMap& snapshots, bool allow_preemption);
 
  private:
-  void add_run(const RunSurvey& run_survey);
+  void add_run(const RunSnapshot& run_snapshot);
   void add_program(const v1::AssignCommand& assignment, PlacementProgram description);
   // Adds a slot that accepts work to the problem, and otherwise releases it if it has no purpose.
   void add_slot(const SlotHandle& slot);

@@ -33,7 +33,7 @@ std::optional<Prefix> find_current_subtree_end(const Lease& lease) {
   return get_subtree_end_key({lease.cursor.front()});
 }
 
-SubtreeSelector::SubtreeSelector(const ProgramState& program, const PassSurvey& pass,
+SubtreeSelector::SubtreeSelector(const ProgramState& program, const PassSnapshot& pass,
                                  RangeSet free_keys)
     : partition_keys_(program.get_partition_keys()), free_keys_(std::move(free_keys)) {
   for (const LeaseHandle& handle : pass.running_leases) {

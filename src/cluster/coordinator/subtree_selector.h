@@ -6,7 +6,7 @@
 // slot continues with the same thread at the previous step. Such a sequence is a chain.
 #pragma once
 
-#include "cluster/coordinator/program_survey.h"
+#include "cluster/coordinator/program_snapshot.h"
 
 namespace heddle {
 
@@ -16,7 +16,7 @@ std::optional<Prefix> find_current_subtree_end(const Lease& lease);
 // Hands out the free keys of one pass during one round.
 class SubtreeSelector {
  public:
-  SubtreeSelector(const ProgramState& program, const PassSurvey& pass, RangeSet free_keys);
+  SubtreeSelector(const ProgramState& program, const PassSnapshot& pass, RangeSet free_keys);
 
   bool is_free(const Prefix& key) const { return free_keys_.contains(key); }
 

@@ -52,15 +52,15 @@ void append_source_section(llvm::Module& unit) {
 }
 
 // Returns whether the unit has included heddle_builtins.h. A preprocessed file has not.
-bool note_macros(llvm::DIMacroNodeArray nodes, heddle::compiler::AssertionRecords& records) {
+bool record_macros(llvm::DIMacroNodeArray nodes, heddle::compiler::AssertionRecords& records) {
   bool has_builtins = false;
   for (const llvm::DIMacroNode* node : nodes) {
     if (const auto* macro = llvm::dyn_cast<llvm::DIMacro>(node)) {
-      records.note_macro(macro->getName(),
-                         node->getMacinfoType() == llvm::dwarf::DW_MACINFO_define);
+      records.record_macro(macro->getName(),
+                           node->getMacinfoType() == llvm::dwarf::DW_MACINFO_define);
       has_builtins |= macro->getName() == "__HEDDLE_DECLARE_FUNCTIONS";
     } else {
-      has_builtins |= note_macros(llvm::cast<llvm::DIMacroFile>(node)->getElements(), records);
+      has_builtins |= record_macros(llvm::cast<llvm::DIMacroFile>(node)->getElements(), records);
     }
   }
   return has_builtins;
@@ -72,7 +72,7 @@ void write_assertion_records(llvm::Module& unit) {
   heddle::compiler::AssertionRecords records;
   bool has_macros = false;
   for (llvm::DICompileUnit* debug_unit : unit.debug_compile_units()) {
-    has_macros |= note_macros(debug_unit->getMacros(), records);
+    has_macros |= record_macros(debug_unit->getMacros(), records);
     debug_unit->replaceMacros(nullptr);
   }
   // The records of features.h have __BASE_FILE__, which is "<built-in>" below -include. They get

@@ -65,8 +65,8 @@ template <bool kIsDefinition>
 struct MacroObserver {
   static inline void (*previous_callback)(cpp_reader*, location_t, cpp_hashnode*) = nullptr;
 
-  static void note_directive(cpp_reader* reader, location_t location, cpp_hashnode* macro) {
-    assertion_records->note_macro(reinterpret_cast<const char*>(NODE_NAME(macro)), kIsDefinition);
+  static void record_directive(cpp_reader* reader, location_t location, cpp_hashnode* macro) {
+    assertion_records->record_macro(reinterpret_cast<const char*>(NODE_NAME(macro)), kIsDefinition);
     if (previous_callback != nullptr) previous_callback(reader, location, macro);
   }
 };
@@ -78,9 +78,9 @@ void observe_macros(void* /*event_data*/, void* /*user_data*/) {
   assertion_records.emplace();
   cpp_callbacks& callbacks = *cpp_get_callbacks(parse_in);
   MacroObserver<true>::previous_callback =
-      std::exchange(callbacks.define, MacroObserver<true>::note_directive);
+      std::exchange(callbacks.define, MacroObserver<true>::record_directive);
   MacroObserver<false>::previous_callback =
-      std::exchange(callbacks.undef, MacroObserver<false>::note_directive);
+      std::exchange(callbacks.undef, MacroObserver<false>::record_directive);
 }
 
 void write_assertion_records() {

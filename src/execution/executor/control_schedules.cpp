@@ -45,22 +45,21 @@ bool is_long_clock_poll(const TimeJump& jump) {
 
 }  // namespace
 
-ControlSchedules::Verdict ControlSchedules::classify_failure(
+ControlSchedules::FailureCause ControlSchedules::classify_failure(
     const Prefix& prefix, const runtime_api::ScheduleResult& result) {
   Failure failure{prefix, result.time_jumps, find_failed_check(result)};
   // A prefix whose stall is at its first possible step is its own control schedule.
   if (failed_checks_by_prefix_.size() >= kMaxCachedControlCount) failed_checks_by_prefix_.clear();
   failed_checks_by_prefix_[prefix] = {failure.check, true};
-  if (fails_after_shorter_delays(failure)) return Verdict::kBug;
-  if (fails_after_earliest_stall(failure)) return Verdict::kTimingAssumption;
+  if (fails_after_shorter_delays(failure)) return FailureCause::kBug;
+  if (fails_after_earliest_stall(failure)) return FailureCause::kTimingAssumption;
   const bool has_stall = failure.jumps.front().cause != TimeJump::Cause::kWork;
-  const Verdict verdict = has_stall ? classify_stalls(failure) : Verdict::kBug;
-  if (verdict == Verdict::kTimingAssumption || !has_long_work(failure.jumps)) return verdict;
-  const Verdict work_verdict = classify_work(failure);
+  const FailureCause cause = has_stall ? classify_stalls(failure) : FailureCause::kBug;
+  if (cause == FailureCause::kTimingAssumption || !has_long_work(failure.jumps)) return cause;
+  const FailureCause work_cause = classify_work(failure);
   // SIGPIPE is a crash, so it stays a bug unless a control schedule passes.
   const bool is_sigpipe = result.findings.front().signal == SIGPIPE;
-  return is_sigpipe && work_verdict == Verdict::kUnknown ? verdict
-                                                         : std::max(verdict, work_verdict);
+  return is_sigpipe && work_cause == FailureCause::kUnknown ? cause : std::max(cause, work_cause);
 }
 
 std::optional<ControlSchedules::Check> ControlSchedules::find_failed_check(
@@ -111,54 +110,56 @@ bool ControlSchedules::fails_after_earliest_stall(const Failure& failure) {
 
 // Where threads see different times, one may skip the check or find that time runs backwards. The
 // third control has one time for all threads, and decides those cases.
-ControlSchedules::Verdict ControlSchedules::classify_stalls(Failure& failure) {
+ControlSchedules::FailureCause ControlSchedules::classify_stalls(Failure& failure) {
   using enum ControlOutcome;
   const ControlResult woken = run_control(failure, TimeControl::kShowStallsAfterWakeups);
-  if (woken.outcome == kPassesCheck) return Verdict::kTimingAssumption;
+  if (woken.outcome == kPassesCheck) return FailureCause::kTimingAssumption;
   if (woken.outcome == kMissesEntry) return classify_by_ancestor(failure, woken.missed_step);
   if (woken.outcome == kFailsCheck &&
       run_control(failure, TimeControl::kHideStalls).outcome == kFailsCheck) {
-    return Verdict::kBug;
+    return FailureCause::kBug;
   }
 
   const ControlResult early = run_control(failure, TimeControl::kShowStallsEarly);
   switch (early.outcome) {
     case kAvoidsCheck:
       // The time of a poll passes in every real execution too, and lets that check run.
-      if (std::ranges::any_of(failure.jumps, is_long_clock_poll)) return Verdict::kUnknown;
+      if (std::ranges::any_of(failure.jumps, is_long_clock_poll)) return FailureCause::kUnknown;
       [[fallthrough]];
     case kPassesCheck:
-      return woken.outcome == kFailsCheck ? classify_expiry(failure) : Verdict::kTimingAssumption;
+      return woken.outcome == kFailsCheck ? classify_expiry(failure)
+                                          : FailureCause::kTimingAssumption;
     case kMissesEntry:
       return classify_by_ancestor(failure, early.missed_step);
     case kFailsCheck:
-      return woken.outcome == kFailsCheck ? classify_stalled_readings(failure) : Verdict::kBug;
+      return woken.outcome == kFailsCheck ? classify_stalled_readings(failure) : FailureCause::kBug;
     case kFailsProgram:
-      return Verdict::kBug;
+      return FailureCause::kBug;
     default:
-      return Verdict::kUnknown;
+      return FailureCause::kUnknown;
   }
 }
 
 // The check fails only if a thread that the timer wakes sees the time. That thread may compare it
 // with a reading that a stalled thread has made while the timer existed, as for a lease. If it is
 // the failing thread, such a comparison can skip the check instead, so that a pass shows nothing.
-ControlSchedules::Verdict ControlSchedules::classify_stalled_readings(Failure& failure) {
+ControlSchedules::FailureCause ControlSchedules::classify_stalled_readings(Failure& failure) {
   const runtime_api::ControlPlan& plan = failure.plan.value();
   if ((plan.clock_readers - plan.clock_lead.threads).contains(plan.failing_thread)) {
-    return Verdict::kBug;
+    return FailureCause::kBug;
   }
   const ControlResult control = run_control(failure, TimeControl::kAdvanceStalledClocks);
   if (control.outcome == ControlOutcome::kMissesEntry) {
     return classify_by_ancestor(failure, control.missed_step);
   }
-  return control.outcome == ControlOutcome::kPassesCheck ? classify_expiry(failure) : Verdict::kBug;
+  return control.outcome == ControlOutcome::kPassesCheck ? classify_expiry(failure)
+                                                         : FailureCause::kBug;
 }
 
 // The check fails because a lease expires: a woken thread compares the time with an earlier
 // reading. If the check passes after an earlier expiry of that lease, the failure depends on the
 // moment of the expiry. A race with the expiry and a test that relies on the lease both do that.
-ControlSchedules::Verdict ControlSchedules::classify_expiry(const Failure& failure) {
+ControlSchedules::FailureCause ControlSchedules::classify_expiry(const Failure& failure) {
   const runtime_api::StallHistory& history = failure.plan.value().stall_history;
   size_t reading_count = 0;
   size_t max_step_count = history.earlier_steps.size();
@@ -176,9 +177,9 @@ ControlSchedules::Verdict ControlSchedules::classify_expiry(const Failure& failu
     }
     // If the other threads do the same without the expiry, they could not see the lease yet.
     const ControlResult valid = run_earlier_stall(failure, step_count, reading_count);
-    if (valid.segments_hash != expired.segments_hash) return Verdict::kUnknown;
+    if (valid.segments_hash != expired.segments_hash) return FailureCause::kUnknown;
   }
-  return Verdict::kTimingAssumption;
+  return FailureCause::kTimingAssumption;
 }
 
 // Returns the least advanced_reading_count with which the check does not fail, or else a value
@@ -194,40 +195,40 @@ size_t ControlSchedules::count_readings_since_lease(const Failure& failure) {
   return count;
 }
 
-ControlSchedules::Verdict ControlSchedules::classify_work(Failure& failure) {
+ControlSchedules::FailureCause ControlSchedules::classify_work(Failure& failure) {
   using enum ControlOutcome;
   if (shares_endless_work_with_root(failure)) return classify_endless_work(failure);
   const ControlResult control = run_control(failure, TimeControl::kFinishWork);
   switch (control.outcome) {
     case kPassesCheck:
-      return Verdict::kUnfinishedWork;
+      return FailureCause::kUnfinishedWork;
     case kMissesEntry:
       return classify_by_ancestor(failure, control.missed_step);
     case kFailsCheck:
     case kFailsProgram:
-      return Verdict::kBug;
+      return FailureCause::kBug;
     case kIsCut:
       return classify_endless_work(failure);
     default:
-      return Verdict::kUnknown;
+      return FailureCause::kUnknown;
   }
 }
 
 // Work beyond the step limit of a control schedule, or beside an endless loop, may be finite. If a
 // timer cancels such work, the same check fails when the timer fires at once. A bug in the workers'
 // loops needs them to run.
-ControlSchedules::Verdict ControlSchedules::classify_endless_work(const Failure& failure) {
+ControlSchedules::FailureCause ControlSchedules::classify_endless_work(const Failure& failure) {
   if (!has_wait_ended_by_work(failure.jumps) ||
       !fails_after_least_work(failure, failure.prefix, failure.jumps.back()).value_or(true)) {
-    return Verdict::kBug;
+    return FailureCause::kBug;
   }
   // If the root passes the check both after that time and without work, an entry has caused it.
   const std::vector<TimeJump>& root_jumps = list_jumps_of_passing_root();
-  if (!has_long_work(root_jumps)) return Verdict::kUnknown;
+  if (!has_long_work(root_jumps)) return FailureCause::kUnknown;
   return has_wait_ended_by_work(root_jumps) &&
                  fails_after_least_work(failure, {}, root_jumps.back()).value_or(false)
-             ? Verdict::kUnknown
-             : Verdict::kBug;
+             ? FailureCause::kUnknown
+             : FailureCause::kBug;
 }
 
 // An earlier check may require some progress, so `wait` ends after twice as many steps for as long
@@ -248,16 +249,17 @@ std::optional<bool> ControlSchedules::fails_after_least_work(const Failure& fail
 // A control schedule has not taken the entries at `missed_step`, so it shows nothing. If the
 // schedule without the entries from that step on passes after the same time, they cause the
 // failure. If it fails too, they do not.
-ControlSchedules::Verdict ControlSchedules::classify_by_ancestor(const Failure& failure,
-                                                                 uint32_t missed_step) {
+ControlSchedules::FailureCause ControlSchedules::classify_by_ancestor(const Failure& failure,
+                                                                      uint32_t missed_step) {
   const Prefix ancestor = list_entries_before(failure.prefix, missed_step);
-  if (ancestor == failure.prefix) return Verdict::kUnknown;  // The response is not trusted.
+  if (ancestor == failure.prefix) return FailureCause::kUnknown;  // The response is not trusted.
   const runtime_api::ScheduleResult result = record_plan(ancestor);
   const std::optional<Check> check = find_failed_check(result);
   if (!check) {
-    return is_cut(result.summary) || result.time_jumps.empty() ? Verdict::kUnknown : Verdict::kBug;
+    return is_cut(result.summary) || result.time_jumps.empty() ? FailureCause::kUnknown
+                                                               : FailureCause::kBug;
   }
-  return result.time_jumps.empty() ? Verdict::kBug : classify_failure(ancestor, result);
+  return result.time_jumps.empty() ? FailureCause::kBug : classify_failure(ancestor, result);
 }
 
 // Workers that loop until a sleeper stops them take a control schedule to its step limit. The root
@@ -308,12 +310,12 @@ ControlSchedules::StallResult ControlSchedules::run_earliest_stall(const Prefix&
 ControlSchedules::ControlResult ControlSchedules::run_control(Failure& failure,
                                                               TimeControl control) {
   using enum ControlOutcome;
-  using enum runtime_api::ControlFidelity::Progress;
+  using enum runtime_api::ControlConformance::Progress;
   const runtime_api::ScheduleResult result = replay_schedule({.prefixes = {Prefix{}},
                                                               .time_control = control,
                                                               .tracks_control_plan = true,
                                                               .control_plan = get_plan(failure)});
-  const auto [missed_step, progress, segments_hash] = result.control_fidelity;
+  const auto [missed_step, progress, segments_hash] = result.control_conformance;
   const std::optional<Check> check = find_failed_check(result);
   if (check == failure.check) return {kFailsCheck};
   // How the schedule ends after that check is ignored, unless the check may fail later: a framework

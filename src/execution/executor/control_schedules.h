@@ -16,7 +16,7 @@ namespace heddle {
 class ControlSchedules {
  public:
   // In ascending order of precedence, if stalls and work give different verdicts.
-  enum class Verdict {
+  enum class FailureCause {
     kBug,
     kUnknown,
     kUnfinishedWork,  // The check needs the threads to work on. A timing assumption too.
@@ -34,7 +34,7 @@ class ControlSchedules {
 
   // `result` is that of the schedule `prefix`, and has a failed check and time_jumps. Throws
   // kUnavailable if a control schedule cannot run.
-  Verdict classify_failure(const Prefix& prefix, const runtime_api::ScheduleResult& result);
+  FailureCause classify_failure(const Prefix& prefix, const runtime_api::ScheduleResult& result);
 
  private:
   // Identifies a check of the test. It has a stack only if it has no location.
@@ -65,7 +65,7 @@ class ControlSchedules {
   struct ControlResult {
     ControlOutcome outcome;
     uint32_t missed_step = 0;    // For kMissesEntry.
-    uint64_t segments_hash = 0;  // As in runtime_api::ControlFidelity, if no check fails.
+    uint64_t segments_hash = 0;  // As in runtime_api::ControlConformance, if no check fails.
   };
 
   struct StallResult {
@@ -77,13 +77,13 @@ class ControlSchedules {
 
   bool fails_after_shorter_delays(Failure& failure);
   bool fails_after_earliest_stall(const Failure& failure);
-  Verdict classify_stalls(Failure& failure);
-  Verdict classify_stalled_readings(Failure& failure);
-  Verdict classify_expiry(const Failure& failure);
+  FailureCause classify_stalls(Failure& failure);
+  FailureCause classify_stalled_readings(Failure& failure);
+  FailureCause classify_expiry(const Failure& failure);
   size_t count_readings_since_lease(const Failure& failure);
-  Verdict classify_work(Failure& failure);
-  Verdict classify_endless_work(const Failure& failure);
-  Verdict classify_by_ancestor(const Failure& failure, uint32_t missed_step);
+  FailureCause classify_work(Failure& failure);
+  FailureCause classify_endless_work(const Failure& failure);
+  FailureCause classify_by_ancestor(const Failure& failure, uint32_t missed_step);
 
   std::optional<bool> fails_after_least_work(const Failure& failure, const Prefix& prefix,
                                              runtime_api::TimeJump wait);

@@ -40,13 +40,13 @@ class LazyExecutor final : public Executor {
     if (prefixes.empty()) return {};
     std::vector<Execution> executions =
         call_executor(&Executor::execute_schedules, prefixes, time_budget_ms);
-    for (const Execution& execution : executions) note_record(execution.record);
+    for (const Execution& execution : executions) record_record(execution.record);
     return executions;
   }
 
   Execution sample_schedule(uint64_t seed, uint32_t depth) override {
     Execution execution = call_executor(&Executor::sample_schedule, seed, depth);
-    note_record(execution.record);
+    record_record(execution.record);
     return execution;
   }
 
@@ -92,7 +92,7 @@ class LazyExecutor final : public Executor {
   }
 
   // A damaged file must never cause a reported bug or divergence, whatever reading it costs.
-  void note_record(const Record& record) {
+  void record_record(const Record& record) {
     has_new_problem_ |= record.divergence.has_value();
     for (const Finding& finding : record.findings) {
       if (seen_bugs_.contains(std::tie(finding.kind, finding.location))) continue;

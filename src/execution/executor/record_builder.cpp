@@ -232,17 +232,18 @@ std::string RecordBuilder::find_timing_suppression(const runtime_api::ScheduleRe
 // Returns the cause for which the schedule is blocked if its failed check cannot be judged.
 std::optional<std::string> RecordBuilder::classify_timing(const Prefix& prefix,
                                                           runtime_api::ScheduleResult& result) {
-  using enum ControlSchedules::Verdict;
-  const auto verdict = result.recovery_timing_verdict
-                           ? static_cast<ControlSchedules::Verdict>(*result.recovery_timing_verdict)
-                           : control_schedules_.classify_failure(prefix, result);
-  if (verdict == kUnfinishedWork && prefix.empty()) {
+  using enum ControlSchedules::FailureCause;
+  const auto cause =
+      result.recovery_failure_cause
+          ? static_cast<ControlSchedules::FailureCause>(*result.recovery_failure_cause)
+          : control_schedules_.classify_failure(prefix, result);
+  if (cause == kUnfinishedWork && prefix.empty()) {
     result.summary.exceeded_limit = runtime_api::kTimeSliceLimit;
   }
-  if (verdict != kBug && verdict != kUnknown) return std::nullopt;
+  if (cause != kBug && cause != kUnknown) return std::nullopt;
   for (runtime_api::RawFinding& finding : result.findings) finding.is_timing_assumption = false;
   result.findings.front().time_note = describe_time_jumps(result.time_jumps, symbolizer_);
-  if (verdict == kBug) return std::nullopt;
+  if (cause == kBug) return std::nullopt;
   const Finding& check = resolve_finding(result.findings.front()).finding;
   return make_record_text(fmt::format(
       "no control schedule shows whether this is a bug or a timing assumption; max_stall = "

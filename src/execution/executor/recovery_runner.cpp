@@ -75,7 +75,7 @@ void append_recovery(ScheduleResult& result, ScheduleResult recovery) {
   result.summary = recovery.summary;
   result.detail = std::move(recovery.detail);
   result.time_jumps = std::move(recovery.time_jumps);
-  result.recovery_timing_verdict = recovery.recovery_timing_verdict;
+  result.recovery_failure_cause = recovery.recovery_failure_cause;
   result.crash_state = std::move(recovery.crash_state);
   result.output += recovery.output;
   result.extended_step_count += recovery.extended_step_count;
@@ -257,7 +257,7 @@ ScheduleResult RecoveryRunner::run_recovery(runtime_api::CrashState state,
   ScheduleResult result = std::move(process_.run_batch(request).front());
   if (result.summary.status == ScheduleStatus::kExecuted && result.summary.has_failed_check &&
       !result.time_jumps.empty() && !result.findings.empty()) {
-    result.recovery_timing_verdict = static_cast<uint8_t>(
+    result.recovery_failure_cause = static_cast<uint8_t>(
         ControlSchedules(process_, settings_.get_max_stall_ns())
             .classify_failure(request.is_sampled() ? result.sampled_prefix : request.prefixes[0],
                               result));

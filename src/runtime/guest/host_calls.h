@@ -86,7 +86,7 @@ inline int check_exclusive_use(const volatile void* object) {
 }
 
 // The thread changes state that no instrumentation reports, so its loop is not a spin.
-inline void note_hidden_change() { heddle_check_write(&get_guest_thread().hidden_state, 1); }
+inline void record_hidden_change() { heddle_check_write(&get_guest_thread().hidden_state, 1); }
 
 // A copy that the race detector does not see.
 inline void copy_unchecked(void* destination, const void* source, size_t size) {

@@ -35,7 +35,7 @@ struct GuestThread {
   ThreadId id;
   bool is_detached;
   bool is_joined;
-  char hidden_state;  // See note_hidden_change.
+  char hidden_state;  // See record_hidden_change.
   uint8_t created_thread_count;
   bool has_seeded_generator;  // The thread has called srand since its last call of rand.
   uint8_t cpu_number;         // 1 + the CPU that sched_getcpu prefers, or 0 before the first call.

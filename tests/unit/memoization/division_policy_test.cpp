@@ -18,9 +18,9 @@ int count_divided_segments(DivisionPolicy& policy, int count, uint64_t missed_pa
     divided_count += is_divided ? 1 : 0;
     const uint64_t missed_access_count =
         kPartAccessCount * (is_divided || missed_part_count == 0 ? missed_part_count : kPartCount);
-    policy.note_segment({is_divided ? kPartCount : 1, kPartCount * kPartAccessCount,
-                         missed_access_count,
-                         missed_access_count * kTicksPerAccess * (is_divided ? 2 : 1)});
+    policy.record_segment({is_divided ? kPartCount : 1, kPartCount * kPartAccessCount,
+                           missed_access_count,
+                           missed_access_count * kTicksPerAccess * (is_divided ? 2 : 1)});
   }
   return divided_count;
 }

@@ -21,11 +21,11 @@ double measure_enabled_share(PredictionPolicy& policy, Workload workload, int sc
     if (policy.is_enabled()) {
       ++enabled_count;
       const bool is_confirmed = percentile < workload.confirmed_percent;
-      policy.note_prediction({is_confirmed ? 1000U : 200U, kStepCount}, is_confirmed);
+      policy.record_prediction({is_confirmed ? 1000U : 200U, kStepCount}, is_confirmed);
       if (is_confirmed) continue;
     }
     const uint64_t segments_hash = percentile < workload.repeated_percent ? 1 : unique_hash += 2;
-    policy.note_execution({3000, kStepCount}, 0, segments_hash);
+    policy.record_execution({3000, kStepCount}, 0, segments_hash);
   }
   return static_cast<double>(enabled_count) / schedule_count;
 }

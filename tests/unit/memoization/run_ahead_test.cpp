@@ -65,8 +65,8 @@ TEST(SubtreeSizeMonitorTest, OnlySubtreesThatSpanAnEvictionIntervalExceedTheCach
     for (; subtree_count != 0; --subtree_count, --first_step) {
       for (uint32_t child = 0; child < child_count; ++child) {
         ++total_count;
-        monitor.note_schedule({{first_step, 1}, {2000 + child, 0}}, 1000 * total_count,
-                              total_count / kSchedulesPerEviction);
+        monitor.record_schedule({{first_step, 1}, {2000 + child, 0}}, 1000 * total_count,
+                                total_count / kSchedulesPerEviction);
       }
     }
     return monitor.exceeds_cache();

@@ -58,7 +58,7 @@ TEST(FairnessTest, EqualsThePublishedAlgorithmAcrossRollbacks) {
     const ThreadSet enabled =
         random() % 3 == 0 ? ThreadSet{{1 + random() % ((1 << kThreadCount) - 1)}} : state.enabled;
     const bool is_yield = random() % 3 == 0;
-    if (is_yield) fairness.note_yield(Fairness::Yield::kToStarved);
+    if (is_yield) fairness.record_yield(Fairness::Yield::kToStarved);
     state.reference.add_step(state.thread, is_yield, state.enabled, enabled);
     const ThreadSet expected = state.reference.select_schedulable(enabled);
     ASSERT_EQ(fairness.will_be_excluded(state.thread, enabled),
@@ -68,7 +68,7 @@ TEST(FairnessTest, EqualsThePublishedAlgorithmAcrossRollbacks) {
 
     ThreadId next = expected.find_first(random() % kThreadCount);
     if (next == ThreadSet::kEnd) next = expected.find_first();
-    if (next != state.thread) fairness.note_thread_switch(next);
+    if (next != state.thread) fairness.record_thread_switch(next);
     state = {undo_log.mark_position(), state.reference, enabled, next};
     if (random() % 20 == 0) checkpoint = state;
     if (random() % 20 == 0) undo_log.roll_back((state = checkpoint).position);
@@ -80,10 +80,10 @@ TEST(FairnessTest, RestoredPriorityCancelsAYieldToAll) {
   UndoLog undo_log;
   Fairness fairness(undo_log);
   const ThreadSet enabled = make_set({0, 1, 200});
-  fairness.note_yield(Fairness::Yield::kToAll);
+  fairness.record_yield(Fairness::Yield::kToAll);
   fairness.restore_priority(1);
   EXPECT_EQ(fairness.select_schedulable(1, enabled), enabled);
-  fairness.note_yield(Fairness::Yield::kToAll);
+  fairness.record_yield(Fairness::Yield::kToAll);
   EXPECT_EQ(fairness.select_schedulable(1, enabled), make_set({0, 200}));
 }
 
@@ -93,7 +93,7 @@ TEST(StarvationCheckTest, FindsThreadsThatHaveNotRunForAPeriod) {
   StarvationCheck check(undo_log, 1);
   EXPECT_FALSE(check.is_due(kPeriod - 2, false));
   EXPECT_EQ(check.find_starved_threads(kPeriod, 0, make_set({0, 1, 2})), ThreadSet{});
-  check.note_thread_switch(kPeriod + 1, 1);
+  check.record_thread_switch(kPeriod + 1, 1);
   EXPECT_FALSE(check.is_due(2 * kPeriod - 1, false));
   EXPECT_TRUE(check.is_due(2 * kPeriod, false));
   // A thread that can run on keeps a whole period.

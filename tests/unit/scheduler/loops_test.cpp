@@ -46,9 +46,9 @@ class PollingLoopsTest : public testing::Test {
   // Returns the number of polls, which is less than `max_count` if the thread must yield.
   uint32_t poll_object(uint32_t max_count) {
     for (uint32_t count = 1; count <= max_count; ++count) {
-      loops_.note_poll(use_counts_);
+      loops_.record_poll(use_counts_);
       const PollingLoops::Step step{step_count_++, 100, 200, use_counts_, kMaxSteps, true, false};
-      if (loops_.is_repeating() && loops_.note_step(step) == PollingLoops::Verdict::kWaiting) {
+      if (loops_.is_repeating() && loops_.record_step(step) == PollingLoops::LoopState::kWaiting) {
         return count;
       }
     }
@@ -70,11 +70,11 @@ TEST_F(PollingLoopsTest, BoundedSpinLosesSwitchPointsAbove128Polls) {
 
 TEST_F(PollingLoopsTest, LoopThatWritesKeepsItsSwitchPointsUnlessAWaitFollows) {
   poll_object(450);
-  loops_.note_segment({.has_shared_write = true});
+  loops_.record_segment({.has_shared_write = true});
   EXPECT_EQ(count_switch_points(450, loops_.list_excluded_steps()), 10U);
   poll_object(450);
   EXPECT_EQ(count_switch_points(900, loops_.list_excluded_steps()), 900U);
-  loops_.note_wait();
+  loops_.record_wait();
   EXPECT_EQ(count_switch_points(900, loops_.list_excluded_steps()), 10U);
 }
 

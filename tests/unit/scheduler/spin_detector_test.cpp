@@ -30,7 +30,7 @@ class MemoryOnlyMachine final : public Machine {
 
 class SpinDetectorTest : public testing::Test {
  protected:
-  using Verdict = SpinDetector::Verdict;
+  using SpinState = SpinDetector::SpinState;
 
   static constexpr uint64_t kStackEnd = get_stack_range(0).end;
   static constexpr Request kLoad{{.operation = OperationKind::kAtomicLoad, .size = 4}, 1000};
@@ -45,20 +45,20 @@ class SpinDetectorTest : public testing::Test {
   }
   void TearDown() override { munmap(to_pointer(kStackEnd - kPageSize), kPageSize); }
 
-  Verdict arrive_at(const Request& request) {
+  SpinState arrive_at(const Request& request) {
     const Context context{.rsp = kStackEnd - 64};
-    return spins_.note_arrival(0, 0, context, request, hash_arrival(context, request));
+    return spins_.record_arrival(0, 0, context, request, hash_arrival(context, request));
   }
 
   // Thread 0 arrives at `request` without spinning, and leaves `state` in its object.
   void run_step(const Request& request, Word state = 0) {
-    ASSERT_EQ(arrive_at(request), Verdict::kRunning);
+    ASSERT_EQ(arrive_at(request), SpinState::kRunning);
     const Operation operation{sync_, 0, request, sync_.get_object(request.object), state};
-    spins_.note_step(operation, std::exchange(machine_.words[request.object], state));
+    spins_.record_step(operation, std::exchange(machine_.words[request.object], state));
   }
 
   void change_object(uint64_t address) {
-    spins_.note_change(1, address, sync_.get_object(address));
+    spins_.record_change(1, address, sync_.get_object(address));
   }
   bool is_disabled() const { return spins_.get_spinning_threads().contains(0); }
 
@@ -71,7 +71,7 @@ class SpinDetectorTest : public testing::Test {
 
 TEST_F(SpinDetectorTest, SpinnerIsDisabledUntilItsObjectChanges) {
   run_step(kLoad);
-  EXPECT_EQ(arrive_at(kLoad), Verdict::kSpinning);
+  EXPECT_EQ(arrive_at(kLoad), SpinState::kSpinning);
   change_object(kLock.object);
   EXPECT_TRUE(is_disabled());
   change_object(kLoad.object);
@@ -83,14 +83,14 @@ TEST_F(SpinDetectorTest, LoopThatChangesItsStackOrSharedMemoryIsNoSpin) {
     ++*to_pointer<uint64_t>(kStackEnd - 8);
     run_step(kLoad);
   }
-  spins_.note_shared_write(0);
+  spins_.record_shared_write(0);
   run_step(kLoad);
-  EXPECT_EQ(arrive_at(kLoad), Verdict::kSpinning);
+  EXPECT_EQ(arrive_at(kLoad), SpinState::kSpinning);
 }
 
 TEST_F(SpinDetectorTest, SleepingSpinnerIsDisabledAtItsSleep) {
   for (const Request& request : {kLoad, kSleep, kLoad}) run_step(request);
-  EXPECT_EQ(arrive_at(kSleep), Verdict::kSpinning);
+  EXPECT_EQ(arrive_at(kSleep), SpinState::kSpinning);
 }
 
 TEST_F(SpinDetectorTest, SpinnerThatHoldsAnAwaitedLockAdvances) {
@@ -99,7 +99,7 @@ TEST_F(SpinDetectorTest, SpinnerThatHoldsAnAwaitedLockAdvances) {
     run_step(request);
   }
   run_step(kLock, 1);
-  EXPECT_EQ(arrive_at(kLoad), Verdict::kSpinningWithChanges);
+  EXPECT_EQ(arrive_at(kLoad), SpinState::kSpinningWithChanges);
   for (const uint64_t awaited : {kLoad.object, kLock.object}) {
     spins_.advance_obstructing_threads([&](uint64_t address) { return address == awaited; }, true);
     EXPECT_EQ(is_disabled(), awaited != kLock.object);

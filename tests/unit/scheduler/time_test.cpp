@@ -41,7 +41,7 @@ TEST_F(DeadlinesTest, StallsAreSummedUntilTheThreadRuns) {
   };
   EXPECT_EQ(stall_thread(60), 60U);
   EXPECT_EQ(stall_thread(70), 130U);
-  deadlines_.note_thread_switch(1);
+  deadlines_.record_thread_switch(1);
   EXPECT_EQ(stall_thread(5), 5U);
 }
 
@@ -97,7 +97,7 @@ class TimeSlicesTest : public testing::Test {
 
   void run_steps(const TimeSlices::Step& step, uint32_t count) {
     for (step_count_ += count; count > 0; --count) {
-      if (slices_.is_tracked(step.thread) && slices_.note_step(step) &&
+      if (slices_.is_tracked(step.thread) && slices_.record_step(step) &&
           slices_.check_slice(step.thread, deadline_, kMaxSteps)) {
         slices_.end_slice(step.thread, deadline_);
       }
@@ -141,7 +141,7 @@ TEST_F(TimeSlicesTest, ExhaustedThreadRunsLastAndAgainAfterAnother) {
 TEST_F(TimeSlicesTest, PollerRemainsAChoiceAndGetsStepsAfterAChange) {
   finish_slice({.thread = 1, .is_idle = true});
   EXPECT_EQ(slices_.select_preferred(make_set({1, 2})), make_set({1, 2}));
-  slices_.note_change(2, make_set({1}));
+  slices_.record_change(2, make_set({1}));
   EXPECT_GT(finish_slice({.thread = 1, .is_idle = true}), 3000U);
 }
 
@@ -150,10 +150,10 @@ TEST_F(TimeSlicesTest, LoopIsOpenEndedOnlyIfTheWakeupEndsIt) {
   slices_.restart_period(step_count_, false);
   EXPECT_EQ(count_open_ended_loops(), 1U);
   run_steps({.thread = 1}, 100);
-  slices_.note_change(0, make_set({1}));
+  slices_.record_change(0, make_set({1}));
   EXPECT_EQ(count_open_ended_loops(), 0U);
-  slices_.note_wakeup(0);
-  slices_.note_change(0, make_set({1}));
+  slices_.record_wakeup(0);
+  slices_.record_change(0, make_set({1}));
   EXPECT_EQ(count_open_ended_loops(), 1U);
 }
 

@@ -55,7 +55,7 @@ void mark_block(void* pointer, BlockDescriptor descriptor, AllocatedBlock alloca
                 bool is_reused) {
   if (is_reused ? heddle_mark_reused_block(pointer, descriptor, allocated)
                 : heddle_mark_new_block(pointer, descriptor, allocated)) {
-    note_bulk_site(allocated.site);
+    record_bulk_site(allocated.site);
   }
 }
 

@@ -327,7 +327,7 @@ void release_small_block(uint64_t block, BlockDescriptor descriptor) {
   release_program_block(current_thread_id, block, descriptor, origin);
 }
 
-void note_bulk_site(uint32_t site) {
+void record_bulk_site(uint32_t site) {
   get_guest_thread().heap.bulk_sites[site / 8] |= 1 << site % 8;
 }
 

@@ -77,7 +77,7 @@ Placement place_libc_block(BlockDescriptor descriptor);
 void release_block(uint64_t block, BlockHeader& header, BlockDescriptor descriptor);
 // The same for a block without padding, of at most kMaxSmallBlockSize.
 void release_small_block(uint64_t block, BlockDescriptor descriptor);
-void note_bulk_site(uint32_t site);
+void record_bulk_site(uint32_t site);
 
 struct mallinfo2 collect_heap_statistics();
 

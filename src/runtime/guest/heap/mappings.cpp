@@ -100,7 +100,7 @@ void check_revoked_accesses(AddressRange range, int protection) {
                protection == PROT_NONE ? 1 : 0);
 }
 
-void note_unmapped_pages(AddressRange range) {
+void record_unmapped_pages(AddressRange range) {
   if (__libc_single_threaded == 0 && kAnonymousMappings.get_range().contains(range.begin) &&
       find_inheritance(range) == Inheritance::kNone) {
     get_guest_thread().heap.unmapped_pages = guest_process.heap.unmapped_pages = range;

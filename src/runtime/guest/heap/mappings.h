@@ -18,7 +18,7 @@ Inheritance find_inheritance(AddressRange range);
 std::optional<int64_t> emulate_inherited_memory_call(const SystemCall& call);
 
 // Lets a later mmap reuse the addresses. Must follow the step of the munmap.
-void note_unmapped_pages(AddressRange range);
+void record_unmapped_pages(AddressRange range);
 
 // Makes an mprotect race with the unordered plain accesses that `protection` forbids.
 void check_revoked_accesses(AddressRange range, int protection);

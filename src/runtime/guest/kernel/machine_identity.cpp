@@ -164,7 +164,7 @@ std::optional<int64_t> emulate_machine_query(const SystemCall& call) {
 }
 
 void fill_random_bytes(uint8_t* destination, size_t size) {
-  note_hidden_change();
+  record_hidden_change();
   uint64_t& counter = get_guest_thread().random_counter;
   const uint64_t seed = uint64_t{guest_configuration.crash_count} << 32 | current_thread_id;
   uint64_t bits = 0;

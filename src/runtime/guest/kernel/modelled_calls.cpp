@@ -45,7 +45,7 @@ bool begin_call(CallScope scope, const uint64_t* arguments, bool is_stream_write
                :
                : "i"(-kHandlerStackBytes), "i"(kHandlerStackBytes), "a"(0)
                : "rdi", "rcx", "memory");
-  if (result > 0) note_hidden_change();
+  if (result > 0) record_hidden_change();
   return static_cast<int64_t>(
       call_service(Service::kReturnValue, nullptr, static_cast<uint64_t>(result)));
 }

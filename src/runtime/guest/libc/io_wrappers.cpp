@@ -19,13 +19,13 @@ ssize_t check_filled_buffer(char* buffer, ssize_t size) {
 }
 
 UnlockedStreamCall begin_unlocked_input_call(void* stream) {
-  note_hidden_change();
+  record_hidden_change();
   return UnlockedStreamCall(stream, true);
 }
 
 // readdir may overwrite the entry that an earlier call on `directory` has returned.
 void* check_directory_read(void* directory) {
-  note_hidden_change();
+  record_hidden_change();
   return check_array_write(static_cast<char*>(directory));
 }
 

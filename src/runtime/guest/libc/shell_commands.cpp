@@ -28,7 +28,7 @@ HEDDLE_PROCESS_VARIABLE(pipe_streams);
 
 // The code that follows the command gets a segment of its own.
 int end_command_segment(int result) {
-  note_hidden_change();
+  record_hidden_change();
   result = static_cast<int>(call_service(Service::kReturnValue, nullptr, result));
   deliver_signals(0);
   return result;

@@ -44,10 +44,10 @@ void begin_random_draw() {
   if (std::exchange(get_guest_thread().has_seeded_generator, false)) {
     call_operation(OperationKind::kFileOperation, &rand_state, 0, 0, kNoWait);
   }
-  note_hidden_change();
+  record_hidden_change();
 }
 
-void note_random_seed() { get_guest_thread().has_seeded_generator = __libc_single_threaded == 0; }
+void record_random_seed() { get_guest_thread().has_seeded_generator = __libc_single_threaded == 0; }
 
 void check_drand48_state() { check_array_write(&drand48_state.value); }
 
@@ -79,8 +79,8 @@ HEDDLE_RANDOM_FUNCTION(long, random, begin_random_draw)
 HEDDLE_RANDOM_FUNCTION(long, lrand48, check_drand48_state)
 HEDDLE_RANDOM_FUNCTION(long, mrand48, check_drand48_state)
 HEDDLE_RANDOM_FUNCTION(double, drand48, check_drand48_state)
-HEDDLE_SEED_FUNCTION(void, srand, unsigned, note_random_seed)
-HEDDLE_SEED_FUNCTION(void, srandom, unsigned, note_random_seed)
+HEDDLE_SEED_FUNCTION(void, srand, unsigned, record_random_seed)
+HEDDLE_SEED_FUNCTION(void, srandom, unsigned, record_random_seed)
 HEDDLE_SEED_FUNCTION(void, srand48, long, check_drand48_state)
 
 HEDDLE_WRAPPER(char*, getenv, const char* name) {

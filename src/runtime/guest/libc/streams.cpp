@@ -54,7 +54,7 @@ void report_new_stream(FILE* stream) {
 }
 
 // Returns `stream`, which may be null.
-FILE* note_new_stream(FILE* stream, bool has_callbacks = false) {
+FILE* record_new_stream(FILE* stream, bool has_callbacks = false) {
   if (stream == nullptr) return nullptr;
   get_stream_state(stream) = {.opener = StreamUser::get_current(), .has_callbacks = has_callbacks};
   if (__libc_single_threaded == 0) report_new_stream(stream);
@@ -111,7 +111,7 @@ StreamCall::StreamCall(void* stream, bool is_input)
     : stream_(static_cast<FILE*>(check_stream(stream))), cancellation_scope_(is_input) {
   if (stream_ == nullptr) return;
   // A stream without a descriptor can fill up, so a loop of calls on it is no spin.
-  if (stream_->_fileno < 0) note_hidden_change();
+  if (stream_->_fileno < 0) record_hidden_change();
   if ((stream_->_flags & _IO_USER_LOCK) != 0) {  // From __fsetlocking.
     check_array_write(get_checked_byte(stream));
     return;
@@ -135,7 +135,7 @@ StreamCall::~StreamCall() {
 }
 
 StreamCall begin_input_call(void* stream) {
-  note_hidden_change();
+  record_hidden_change();
   return StreamCall(stream, true);
 }
 
@@ -145,40 +145,40 @@ UnlockedStreamCall::UnlockedStreamCall(void* stream, bool is_input)
   check_supplied_buffer(check_stream(stream));
 }
 
-#define HEDDLE_OPEN_FUNCTIONS(suffix)                                                  \
-  HEDDLE_WRAPPER(FILE*, fopen##suffix, const char* path, const char* mode) {           \
-    const CancellationBlocker blocker(has_uncancellable_mode(mode));                   \
-    const CancellationScope scope;                                                     \
-    return note_new_stream(HEDDLE_LIBC(fopen##suffix)(path, check_string_read(mode))); \
-  }                                                                                    \
-  HEDDLE_WRAPPER(FILE*, tmpfile##suffix, void) {                                       \
-    const CancellationScope scope;                                                     \
-    return note_new_stream(HEDDLE_LIBC(tmpfile##suffix)());                            \
+#define HEDDLE_OPEN_FUNCTIONS(suffix)                                                    \
+  HEDDLE_WRAPPER(FILE*, fopen##suffix, const char* path, const char* mode) {             \
+    const CancellationBlocker blocker(has_uncancellable_mode(mode));                     \
+    const CancellationScope scope;                                                       \
+    return record_new_stream(HEDDLE_LIBC(fopen##suffix)(path, check_string_read(mode))); \
+  }                                                                                      \
+  HEDDLE_WRAPPER(FILE*, tmpfile##suffix, void) {                                         \
+    const CancellationScope scope;                                                       \
+    return record_new_stream(HEDDLE_LIBC(tmpfile##suffix)());                            \
   }
 
 HEDDLE_OPEN_FUNCTIONS()
 HEDDLE_OPEN_FUNCTIONS(64)
 
 HEDDLE_WRAPPER(FILE*, fdopen, int descriptor, const char* mode) {
-  return note_new_stream(HEDDLE_LIBC(fdopen)(descriptor, check_string_read(mode)));
+  return record_new_stream(HEDDLE_LIBC(fdopen)(descriptor, check_string_read(mode)));
 }
 
 HEDDLE_WRAPPER(FILE*, fmemopen, void* buffer, size_t size, const char* mode) {
-  return note_new_stream(HEDDLE_LIBC(fmemopen)(buffer, size, check_string_read(mode)));
+  return record_new_stream(HEDDLE_LIBC(fmemopen)(buffer, size, check_string_read(mode)));
 }
 
 HEDDLE_WRAPPER(FILE*, fopencookie, void* cookie, const char* mode,
                cookie_io_functions_t functions) {
-  return note_new_stream(HEDDLE_LIBC(fopencookie)(cookie, check_string_read(mode), functions),
-                         true);
+  return record_new_stream(HEDDLE_LIBC(fopencookie)(cookie, check_string_read(mode), functions),
+                           true);
 }
 
 HEDDLE_WRAPPER(FILE*, open_memstream, char** text, size_t* size) {
-  return note_new_stream(HEDDLE_LIBC(open_memstream)(text, size));
+  return record_new_stream(HEDDLE_LIBC(open_memstream)(text, size));
 }
 
 HEDDLE_WRAPPER(FILE*, open_wmemstream, wchar_t** text, size_t* size) {
-  return note_new_stream(HEDDLE_LIBC(open_wmemstream)(text, size));
+  return record_new_stream(HEDDLE_LIBC(open_wmemstream)(text, size));
 }
 
 HEDDLE_EXPORT void flockfile(FILE* stream) noexcept {

@@ -215,7 +215,7 @@ void observe_new_exception(const void* exception) {
     return;
   // The requests must stay far below the limit of one step, which is max_step_accesses / 2048.
   constexpr uint64_t kAccessesPerNotedException = 1 << 17;
-  if (++get_guest_thread().output.noted_exception_count >
+  if (++get_guest_thread().output.recorded_exception_count >
       guest_configuration.settings.max_step_accesses / kAccessesPerNotedException) {
     guest_process.output.framework.ignores_exceptions = true;
   } else {

@@ -39,7 +39,7 @@ struct OutputLine {
 };
 
 struct ThreadOutput {
-  uint32_t noted_exception_count;
+  uint32_t recorded_exception_count;
   std::array<OutputLine, 2> last_lines;  // Of the standard output and the standard error.
 };
 

@@ -61,7 +61,7 @@ extern "C" Word heddle_run_batched_request(RequestHeader header, uint64_t object
   // A yield would often hand the CPU to a thread that needs this one's lock.
   if (!batch.has_room(1) && batch.has_change && batch.poll_count < kMaxBatchedPollCount) {
     const Word reply = heddle_call_host_unbatched(header, object, value, operand);
-    note_hidden_change();
+    record_hidden_change();
     return reply;
   }
   if (!batch.has_room(1)) heddle_call_host_unbatched({OperationKind::kYield}, 0, 0, 0);
@@ -70,7 +70,7 @@ extern "C" Word heddle_run_batched_request(RequestHeader header, uint64_t object
   ++batch.operation_count;
   batch.poll_count = is_changed ? 0 : batch.poll_count + 1;
   // That enables the threads that spin at a yield.
-  if (is_changed && !std::exchange(batch.has_change, true)) note_hidden_change();
+  if (is_changed && !std::exchange(batch.has_change, true)) record_hidden_change();
   return reply;
 }
 

@@ -60,7 +60,7 @@ HEDDLE_EXPORT int pthread_setspecific(pthread_key_t key, const void* value) noex
   check_array_read(get_checked_byte(key));
   if (!is_valid_key(key)) return EINVAL;
   GuestThread& thread = get_guest_thread();
-  note_hidden_change();
+  record_hidden_change();
   thread.keys.values[key] = {const_cast<void*>(value), guest_process.keys[key].generation};
   thread.keys.limit = std::max(thread.keys.limit, key + 1);
   return 0;

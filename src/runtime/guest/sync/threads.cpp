@@ -163,7 +163,7 @@ pthread_t get_handle(const GuestThread& thread) {
 
 // A thread may have stored its pthread_t, or the address of a thread-local variable. Only the first
 // is observable, so it takes precedence.
-void note_reusable_thread(GuestThread& joined) {
+void record_reusable_thread(GuestThread& joined) {
   if (!joined.descriptor.has_read_handle && !guest_configuration.has_program_tls) return;
   ThreadId* link = &get_guest_thread().descriptor.reusable_thread;
   while (!joined.descriptor.has_read_handle && *link != 0 &&
@@ -221,7 +221,7 @@ int join_thread(pthread_t handle, void** result, Wait wait) {
   if (error == 0 && std::exchange(thread.is_joined, true)) {
     end_schedule(Service::kCrash, "join of a thread that has been joined");
   }
-  if (error == 0 && thread.id != get_current_process()) note_reusable_thread(thread);
+  if (error == 0 && thread.id != get_current_process()) record_reusable_thread(thread);
   if (error == 0 && result != nullptr) *check_array_write(result) = thread.result;
   return exit_if_cancelled(error);
 }

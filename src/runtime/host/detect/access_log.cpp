@@ -310,7 +310,7 @@ inline bool AccessLog::has_passed(const Range& range) {
   return range.end - range.begin >= kMinRememberedItemCount && passed_checks_[range.key] != 0;
 }
 
-inline void AccessLog::note_passed_range(const Range& range) {
+inline void AccessLog::record_passed_range(const Range& range) {
   if (range.end - range.begin >= kMinRememberedItemCount) passed_checks_[range.key] = 1;
 }
 
@@ -338,7 +338,7 @@ bool AccessLog::compare_with_ranges(std::span<const Item> batch) {
   const uint64_t failure_count = count_failures();
   if (!compare_with_candidates(batch, max_cost)) return false;
   if (count_failures() != failure_count) return true;
-  for (const Range& range : ranges_) note_passed_range(range);
+  for (const Range& range : ranges_) record_passed_range(range);
   return true;
 }
 
@@ -375,7 +375,7 @@ bool AccessLog::compare_with_candidates(std::span<const Item> batch, uint64_t ma
   const auto finish_blocks = [&](size_t index) {
     for (; block != blocks_.end() && block->candidate_end <= index; ++block) {
       const uint64_t earlier_count = std::exchange(failure_count, count_failures());
-      if (failure_count == earlier_count) note_passed_range(block->range);
+      if (failure_count == earlier_count) record_passed_range(block->range);
     }
   };
   const auto get_item = [&](size_t index) -> const Item& { return *candidates_[index]; };

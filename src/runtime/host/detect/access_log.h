@@ -156,7 +156,7 @@ class AccessLog {
   bool compare_with_candidates(std::span<const Item> batch, uint64_t max_cost);
   void collect_candidates(std::span<const Item> batch);
   bool has_passed(const Range& range);
-  void note_passed_range(const Range& range);
+  void record_passed_range(const Range& range);
   Range make_range(const Item* items, uint32_t begin, uint32_t end) const;
   void divide_range(const Range& range);
   void compare_items(const Item& item, const Item& earlier);

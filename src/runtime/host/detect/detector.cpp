@@ -153,7 +153,7 @@ void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, Addr
   if (WordAccess::can_represent(range) && monitor_ == nullptr && processes_.get_fork_count() == 0)
       [[likely]] {
     const WordAccess word_access(kind, range);
-    memory_.note_checked_word(word_access);
+    memory_.record_checked_word(word_access);
     if (!memory_.is_predicted()) filter_.add_access(accessor, word_access);
     if (const auto owner = find_other_owner(thread, range.begin))
       filter_stack_access(*owner, word_access.to_page_access());
@@ -308,7 +308,7 @@ void Detector::add_invalid_index(ThreadId thread, int64_t index, uint64_t length
 }
 
 void Detector::filter_host_access(const Accessor& accessor, const PageAccess& access) {
-  memory_.note_checked_access(access);
+  memory_.record_checked_access(access);
   filter_accesses(accessor, {&access, 1});
 }
 
@@ -449,7 +449,7 @@ void Detector::check_lifetime_end(ThreadId owner, const ThreadArea& area, Addres
   // The filter checks these writes without recording them.
   for (AddressRange rest = range; rest.size() != 0;) {
     const PageAccess access = take_page_access(AccessKind::kWrite, rest, undo_log_);
-    memory_.note_checked_access(access);
+    memory_.record_checked_access(access);
     if (memory_.is_predicted()) continue;
     canonical_pages_.for_each_part(
         access, [&](const PageAccess& part) { filter_.check_access(owner, part); });

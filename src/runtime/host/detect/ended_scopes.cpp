@@ -40,7 +40,7 @@ ScopeEntry EndedScopes::read_entry(uint64_t frame_address, uint64_t variable_num
     memory_.load_memory(range);
     loaded_page_ = page;
   }
-  memory_.note_query_input(range);
+  memory_.record_query_input(range);
   return *entry;
 }
 

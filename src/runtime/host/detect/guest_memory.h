@@ -29,20 +29,20 @@ class GuestMemory {
   }
 
   // Returns compute(), or the result of an earlier call. That must depend only on what `query_hash`
-  // identifies and on the bytes that it passes to note_query_input. The result is 0 if a prediction
-  // has failed; the schedule then ends at its next segment, and is discarded.
+  // identifies and on the bytes that it passes to record_query_input. The result is 0 if a
+  // prediction has failed; the schedule then ends at its next segment, and is discarded.
   uint64_t evaluate_query(uint64_t query_hash, auto compute) {
     uint64_t result = 0;
     if (!begin_query(query_hash, result)) end_query(result = compute());
     return result;
   }
-  virtual void note_query_input(AddressRange /*range*/) {}
+  virtual void record_query_input(AddressRange /*range*/) {}
   // The word below each of `stack_pointers`, which are never freed, is such an input.
-  virtual void note_return_addresses(std::span<const uint64_t> /*stack_pointers*/) {}
+  virtual void record_return_addresses(std::span<const uint64_t> /*stack_pointers*/) {}
 
   // The race filter checks `access`, which is not one of a segment.
-  virtual void note_checked_access(const PageAccess& /*access*/) {}
-  virtual void note_checked_word(WordAccess /*access*/) {}
+  virtual void record_checked_access(const PageAccess& /*access*/) {}
+  virtual void record_checked_word(WordAccess /*access*/) {}
 
   // These two return true if an earlier schedule shows that the last segment, or `access`, touches
   // no freed byte that needs a report. Otherwise the caller must check that.

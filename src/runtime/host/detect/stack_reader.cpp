@@ -58,7 +58,7 @@ bool StackReader::is_dead_below_frames(ThreadId thread, const Context& context,
                                        const LiveFrames* frames) {
   const auto unwind_all_frames = [&]() -> uint64_t {
     memory_.load_stack(thread, context);
-    memory_.note_query_input(GuestMemory::get_used_stack(thread, context));
+    memory_.record_query_input(GuestMemory::get_used_stack(thread, context));
     return unwinds_to_stack_end(thread, context) ? 1 : 0;
   };
   return frames != nullptr &&
@@ -80,13 +80,13 @@ const StackTable::KnownTrace& StackReader::read_trace(StackTable& table, ThreadI
   memory_.load_stack(thread, context);
   const StackTable::KnownTrace& known = table.intern_stack(context);
   if (!known.frame_pointers) {
-    memory_.note_query_input(GuestMemory::get_used_stack(thread, context));
+    memory_.record_query_input(GuestMemory::get_used_stack(thread, context));
     return known;
   }
-  memory_.note_return_addresses(std::span(known.trace.stack_pointers).subspan(1));
+  memory_.record_return_addresses(std::span(known.trace.stack_pointers).subspan(1));
   for (const StackTable::FramePointer& pointer : *known.frame_pointers) {
     if (pointer.is_in_context()) continue;
-    memory_.note_query_input({pointer.location, pointer.location + sizeof pointer.value});
+    memory_.record_query_input({pointer.location, pointer.location + sizeof pointer.value});
   }
   return known;
 }

@@ -73,7 +73,7 @@ Store* create_store(const Operation& operation, Store& older, const AtomicValue&
             .thread = operation.thread,
             .time = sync.happens_before.get_time(operation.thread),
             .step = sync.deviations.get_step()};
-  sync.visibility.note_write(*store, header.order);
+  sync.visibility.record_write(*store, header.order);
   return store;
 }
 
@@ -112,18 +112,18 @@ int get_load_order(const RequestHeader& header) {
 }
 
 // `store` is null if the object has no history.
-void note_load(const Operation& operation, Store* store) {
+void record_load(const Operation& operation, Store* store) {
   const int order = get_load_order(operation.request.header);
   StoreVisibility& visibility = operation.sync.visibility;
-  if (store != nullptr) visibility.note_read(operation.thread, *store, order);
+  if (store != nullptr) visibility.record_read(operation.thread, *store, order);
   if (order == __ATOMIC_SEQ_CST) {
-    visibility.note_seq_cst_load(operation.thread, operation.object.history,
-                                 operation.sync.deviations.get_step());
+    visibility.record_seq_cst_load(operation.thread, operation.object.history,
+                                   operation.sync.deviations.get_step());
   }
 }
 
 // Unless the operation is a store, it has read the last store up to `store_step`.
-void note_observed_store(const Operation& operation, uint32_t store_step, bool is_write) {
+void record_observed_store(const Operation& operation, uint32_t store_step, bool is_write) {
   SyncState& sync = operation.sync;
   ObservedStores* stores = sync.file_histories.find_observed_stores(sync.ended_wait_count);
   if (stores == nullptr) return;
@@ -141,7 +141,7 @@ void note_observed_store(const Operation& operation, uint32_t store_step, bool i
   Store& older = *position.successor->older;
   if (!position.is_write) {
     acquire_source(operation, older, get_load_order(header));
-    note_load(operation, &older);
+    record_load(operation, &older);
     return {.read_value = older.value, .is_older = true};
   }
   HappensBefore& happens_before = operation.sync.happens_before;
@@ -201,18 +201,18 @@ AtomicResult execute_at_newest_position(Operation& operation, const auto& cells,
   const bool is_write = !is_load(header, operands.current.get_word(), operands.expected);
   result.has_failed_spuriously = is_write && (header.atomic_flags & kWeakExchangeFlag) != 0 &&
                                  sync.deviations.offer(ChoiceKind::kSpuriousEvent);
-  note_observed_store(operation, UINT32_MAX, is_write && !result.has_failed_spuriously);
+  record_observed_store(operation, UINT32_MAX, is_write && !result.has_failed_spuriously);
   // Earlier accesses of these bytes may have used the history at another address.
   if (cells.size() > 1 || operation.object.cell.is_overlapped) {
-    sync.visibility.note_access(operation.object.history);
+    sync.visibility.record_access(operation.object.history);
   }
   if (!is_write || result.has_failed_spuriously) {
     for (const SyncObject* cell : cells) acquire_source(operation, *cell, get_load_order(header));
-    note_load(operation, newest);
+    record_load(operation, newest);
   } else {
     result.newest_value = write_newest_store(operation, cells, operands, newest);
   }
-  sync.visibility.note_access(operation.object.history);
+  sync.visibility.record_access(operation.object.history);
   return result;
 }
 
@@ -234,8 +234,8 @@ AtomicResult execute_on_cells(Operation& operation, const auto& cells,
       !sync.visibility.is_known(*newest, operation.thread)) {
     if (const auto position = offer_older_positions(operation, *newest, operands.expected)) {
       const Store& older = *position->successor->older;
-      sync.visibility.note_access(operation.object.history);
-      note_observed_store(operation, older.older != nullptr ? older.step : 0, position->is_write);
+      sync.visibility.record_access(operation.object.history);
+      record_observed_store(operation, older.older != nullptr ? older.step : 0, position->is_write);
       return execute_at_older_position(operation, operands, *position);
     }
   }
@@ -266,7 +266,7 @@ void apply_instruction_barrier(const Operation& operation) {
   SyncState& sync = operation.sync;
   if ((header.atomic_flags & kX86OrderFlag) != 0)
     return add_visibility_fence(sync, operation.thread);
-  sync.visibility.note_x86_barrier(operation.thread, sync.deviations.get_step());
+  sync.visibility.record_x86_barrier(operation.thread, sync.deviations.get_step());
 }
 
 [[gnu::noinline]] void displace_value(const Operation& operation, Word stale_value) {

@@ -60,7 +60,7 @@ class Machine : public GuestMemory {
   // The calls from here to the next step are made on behalf of `thread`.
   virtual void begin_step(ThreadId /*thread*/) {}
   // The step's stale read or delayed store precedes the `store_count` newest stores of its object.
-  virtual void note_skipped_stores(uint32_t /*store_count*/) {}
+  virtual void record_skipped_stores(uint32_t /*store_count*/) {}
 
   // The result is valid until the next call. Its request is never Service::kSystemCall.
   virtual const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) = 0;
@@ -112,7 +112,7 @@ class Machine : public GuestMemory {
   uint64_t hash_memory(AddressRange range) {
     const auto compute_hash = [&] {
       load_memory(range);
-      note_hashed_input(range);
+      record_hashed_input(range);
       return hash_bytes(to_pointer(range.begin), range.size());
     };
     return evaluate_query(combine_hashes(range.begin, range.end), compute_hash) | 1;
@@ -128,8 +128,8 @@ class Machine : public GuestMemory {
   PageAliases& get_aliases() { return aliases_; }
 
  protected:
-  // As note_query_input, if the query's result is a hash of these bytes alone.
-  virtual void note_hashed_input(AddressRange /*range*/) {}
+  // As record_query_input, if the query's result is a hash of these bytes alone.
+  virtual void record_hashed_input(AddressRange /*range*/) {}
 
  private:
   PageAliases aliases_;

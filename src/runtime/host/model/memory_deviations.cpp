@@ -70,10 +70,10 @@ Store* offer_successors(const Operation& operation, Store& newest, ChoiceKind ki
     if (other != thread || kind == ChoiceKind::kDelayedStore)
       visibility.order_after_step(other, step);
   }
-  if (is_reordered) visibility.note_reordering(step);
+  if (is_reordered) visibility.record_reordering(step);
   uint32_t skipped_count = 1;
   for (store = &newest; store != &successor; store = store->older) ++skipped_count;
-  operation.sync.machine.note_skipped_stores(skipped_count);
+  operation.sync.machine.record_skipped_stores(skipped_count);
   return store;
 }
 

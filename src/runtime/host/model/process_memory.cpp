@@ -87,7 +87,7 @@ Inheritance ProcessMemory::find_inheritance(AddressRange range) const {
                                                                       : Inheritance::kCopied;
 }
 
-void ProcessMemory::note_write(uint64_t page, uint64_t lines) {
+void ProcessMemory::record_write(uint64_t page, uint64_t lines) {
   SwitchedPage* switched = pages_.find_value(page);
   if (switched != nullptr && switched->period == state_.period) {
     if ((lines & ~switched->written_lines) != 0) undo_log_.modify(switched->written_lines) |= lines;

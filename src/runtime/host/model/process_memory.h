@@ -27,12 +27,12 @@ class SwitchableMemory {
 
   // The lists may be unordered.
   virtual RealRanges list_real_ranges() = 0;
-  // Until end_tracking, `observer` gets a call of note_write before each write to `ranges`, unless
-  // earlier calls have covered its lines.
+  // Until end_tracking, `observer` gets a call of record_write before each write to `ranges`,
+  // unless earlier calls have covered its lines.
   virtual void track_writes(RangeSpan ranges, ProcessMemory& observer) = 0;
   virtual void end_tracking() = 0;
-  // The next two functions are called only between these two, or from note_write. `child` is a new
-  // copy of `selected`, or else equals it.
+  // The next two functions are called only between these two, or from record_write. `child` is a
+  // new copy of `selected`, or else equals it.
   virtual void lift_protections() {}
   virtual void restore_protections(ProcessId /*selected*/, ProcessId /*child*/) {}
   // Returns null if `page` is not mapped.
@@ -66,7 +66,7 @@ class ProcessMemory {
   RangeSpan get_copied_ranges() const { return state_.copied_ranges; }
 
   // The selected process is about to write to `lines` of `page`, which may be any page.
-  void note_write(uint64_t page, uint64_t lines);
+  void record_write(uint64_t page, uint64_t lines);
 
   // Selects a process for its lifetime, to read the memory of a thread that is not running.
   class Scope {

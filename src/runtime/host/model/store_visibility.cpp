@@ -45,11 +45,11 @@ bool StoreVisibility::is_visible(const Store& store, const View& view) const {
   return false;
 }
 
-void StoreVisibility::note_read(ThreadId thread, Store& source, int order) {
+void StoreVisibility::record_read(ThreadId thread, Store& source, int order) {
   if (source.older == nullptr) return;
   Store& store = source.get_original();
   if (store.thread == thread) {
-    if (order == __ATOMIC_SEQ_CST) note_forwarded_read(store);
+    if (order == __ATOMIC_SEQ_CST) record_forwarded_read(store);
     return;
   }
   ThreadState& reader = threads_[thread];
@@ -59,7 +59,7 @@ void StoreVisibility::note_read(ThreadId thread, Store& source, int order) {
     mark_sequenced(store);
     raise_position(reader.read_only_position, uint64_t{store.step} + 1);
   }
-  if (store.step >= reader.x86_step_count) note_x86_barrier(thread, store.step);
+  if (store.step >= reader.x86_step_count) record_x86_barrier(thread, store.step);
   if (is_known(store, thread)) return;
   raise_position(reader.unsynchronized_step, store.step);
   auto* read = undo_log_.allocate<Store::Read>();
@@ -70,13 +70,13 @@ void StoreVisibility::note_read(ThreadId thread, Store& source, int order) {
 
 // A seq_cst load may read its thread's own store from the store buffer. Processors do that, and
 // RC11 allows it, although the wording of C++20 does not.
-void StoreVisibility::note_forwarded_read(Store& store) {
+void StoreVisibility::record_forwarded_read(Store& store) {
   if (store.is_pending || store.sequenced_fence_count != Store::kNotSequenced) return;
   undo_log_.modify(store);
   add_pending_store(threads_[store.thread].forwarded_stores, store);
 }
 
-void StoreVisibility::note_write(Store& store, int order) {
+void StoreVisibility::record_write(Store& store, int order) {
   ThreadState& writer = threads_[store.thread];
   raise_position(writer.read_only_position, uint64_t{store.step} + 1);
   const uint64_t is_buffered = order != __ATOMIC_SEQ_CST && !store.is_read_modify_write() ? 1 : 0;
@@ -114,7 +114,7 @@ void StoreVisibility::order_fence(ThreadId thread, int order, uint32_t step) {
   if (is_release_order(order)) raise_position(state.release_position, uint64_t{step} + 1);
 }
 
-void StoreVisibility::note_seq_cst_load(ThreadId thread, StoreHistory& history, uint32_t step) {
+void StoreVisibility::record_seq_cst_load(ThreadId thread, StoreHistory& history, uint32_t step) {
   raise_position(history.load_position, uint64_t{step} + 1);
   ThreadState& state = threads_[thread];
   mark_pending_stores(state.updates);
@@ -139,7 +139,7 @@ void StoreVisibility::mark_sequenced(Store& store) {
 }
 
 void StoreVisibility::add_fence(ThreadId thread, uint32_t step) {
-  note_x86_barrier(thread, step);
+  record_x86_barrier(thread, step);
   ThreadState& state = threads_[thread];
   const bool is_deferred = state.passing_load_step == step;
   if (is_deferred && state.deferred_fence != nullptr) {

@@ -62,21 +62,23 @@ class StoreVisibility {
   }
   void freeze_total_order(uint32_t step) { raise_position(frozen_position_, uint64_t{step} + 1); }
   // A deviation at `step` has moved operations to the minimum position of their thread.
-  void note_reordering(uint32_t step) { raise_position(reordered_step_count_, uint64_t{step} + 1); }
+  void record_reordering(uint32_t step) {
+    raise_position(reordered_step_count_, uint64_t{step} + 1);
+  }
   // Call this before a write becomes the newest of `history`. Returns its Store::min_position.
   uint32_t order_write(ThreadId thread, const StoreHistory& history, int order,
                        bool is_read_modify_write, uint32_t step);
   // Any fence so far may happen before this access of the object, and so precede its later writes.
-  void note_access(StoreHistory& history) {
+  void record_access(StoreHistory& history) {
     raise_position(history.load_position, fence_position_);
   }
   void order_fence(ThreadId thread, int order, uint32_t step);
 
   // Call these after the operation's effects on happens-before.
-  void note_read(ThreadId thread, Store& source, int order);
-  void note_write(Store& store, int order);
+  void record_read(ThreadId thread, Store& source, int order);
+  void record_write(Store& store, int order);
   // The thread's earlier read-modify-writes count as seq_cst from now on.
-  void note_seq_cst_load(ThreadId thread, StoreHistory& history, uint32_t step);
+  void record_seq_cst_load(ThreadId thread, StoreHistory& history, uint32_t step);
   // A seq_cst fence, without its acquire and release.
   void add_fence(ThreadId thread, uint32_t step);
   // A fence is no step, so no thread can run between it and the previous operation. If that is a
@@ -87,7 +89,7 @@ class StoreVisibility {
     if (deferred_fence_count_ != 0) order_fences_before(thread, step);
   }
   // On x86, the operation of `step` would empty the thread's store buffer.
-  void note_x86_barrier(ThreadId thread, uint32_t step) {
+  void record_x86_barrier(ThreadId thread, uint32_t step) {
     undo_log_.modify(threads_[thread].x86_step_count) = uint64_t{step} + 1;
   }
 
@@ -127,7 +129,7 @@ class StoreVisibility {
   }
   [[gnu::noinline]] void order_fences_before(ThreadId thread, uint32_t step);
   void append_to_total_order(ThreadId thread, Fence& fence, uint32_t step);
-  [[gnu::noinline]] void note_forwarded_read(Store& store);
+  [[gnu::noinline]] void record_forwarded_read(Store& store);
   void add_pending_store(Store*& list, Store& store);
   // Marks the stores of `list` as sequenced, and empties it.
   void mark_pending_stores(Store*& list);

@@ -27,7 +27,7 @@ class StreamCalls {
 
   void reset_stream(uint64_t address, ThreadId thread);
   // `thread` has changed an object, by which it can pass its streams to other threads.
-  void note_publication(ThreadId thread) {
+  void record_publication(ThreadId thread) {
     if (!recent_openers_.contains(thread)) return;
     undo_log_.erase_thread(recent_openers_, thread);
     ++undo_log_.modify(publication_counts_[thread]);

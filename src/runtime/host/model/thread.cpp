@@ -29,7 +29,7 @@ Word create_thread(Operation& operation) {
     sync.undo_log.insert_thread(sync.kernel_threads, child);
   if (role == ThreadRole::kKernelTimer) sync.undo_log.modify(sync.timer_thread) = child;
   sync.happens_before.create_thread(operation.thread, child);
-  sync.visibility.note_x86_barrier(child, sync.deviations.get_step());
+  sync.visibility.record_x86_barrier(child, sync.deviations.get_step());
   sync.visibility.order_after_step(child, sync.deviations.get_step());
   sync.machine.prepare_thread(child);
   return child;

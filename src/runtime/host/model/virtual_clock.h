@@ -61,7 +61,7 @@ class VirtualClock {
   void advance_to(uint64_t time_ns);
   void rewind_time(uint64_t duration_ns) { undo_log_.modify(state_.time_ns) -= duration_ns; }
 
-  void note_change() {
+  void record_change() {
     if ((state_.idle_step_count | state_.idle_sleep_count) == 0) return;
     undo_log_.modify(state_).idle_step_count = 0;
     state_.idle_sleep_count = 0;
@@ -74,10 +74,10 @@ class VirtualClock {
   // Whether so few accesses, and no wait or system call, have followed the last reading that a real
   // clock could show the same time. While this holds, the two functions below must be called.
   bool has_recent_reading() const { return state_.recent_access_budget != 0; }
-  void note_accesses(uint64_t count) {
+  void record_accesses(uint64_t count) {
     undo_log_.modify(state_.recent_access_budget) -= std::min(count, state_.recent_access_budget);
   }
-  void note_system_call() { note_accesses(UINT64_MAX); }
+  void record_system_call() { record_accesses(UINT64_MAX); }
 
  private:
   struct State {

@@ -33,9 +33,9 @@ Word join_condition_waiters(Operation& operation) {
 Word join_waiters_if_equal(Operation& operation) {
   SyncState& sync = operation.sync;
   add_visibility_fence(sync, operation.thread);
-  sync.visibility.note_access(operation.object.history);
+  sync.visibility.record_access(operation.object.history);
   if (Store* newest = operation.object.history.newest) {
-    sync.visibility.note_read(operation.thread, *newest, __ATOMIC_RELAXED);
+    sync.visibility.record_read(operation.thread, *newest, __ATOMIC_RELAXED);
   }
   sync.undo_log.set_membership(sync.shared_futex_waiters, operation.thread,
                                operation.request.operand != 0);

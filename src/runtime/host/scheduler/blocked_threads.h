@@ -35,7 +35,7 @@ class BlockedThreads {
   bool switch_threads(ThreadId previous_thread, ThreadId next_thread);
 
   // An operation of `kind` has been executed on `object`, whose state is now `state`.
-  void note_operation(OperationKind kind, const SyncObject& object, Word state, bool is_changed) {
+  void record_operation(OperationKind kind, const SyncObject& object, Word state, bool is_changed) {
     if (!object.dependents.empty()) update_dependents(kind, object, state, is_changed);
   }
   // The operations of `threads` must be evaluated again.

@@ -35,7 +35,7 @@ std::span<const PrefixEntry> ControlTracker::begin_step(const StepOptions& optio
   return std::span(entries).subspan(begin_index, end_index - begin_index);
 }
 
-void ControlTracker::note_chosen_thread(ThreadId thread) {
+void ControlTracker::record_chosen_thread(ThreadId thread) {
   const SyncState& sync = scheduler_.get_sync_state();
   is_wakeup_choice_ = sync.pending_wakeup.count != 0;
   if (is_wakeup_choice_) {
@@ -137,24 +137,24 @@ void ControlTracker::record_stall_history(ThreadId timer_thread) {
 }
 
 void ControlTracker::describe_schedule(runtime_api::ScheduleResult& result) const {
-  using enum runtime_api::ControlFidelity::Progress;
+  using enum runtime_api::ControlConformance::Progress;
   result.control_plan = recorded_plan_;
   result.control_plan.first_indirect_timeout_step =
       scheduler_.get_time_jumps().get_first_indirect_timeout_step();
 
-  runtime_api::ControlFidelity& fidelity =
-      result.control_fidelity = {.first_missed_step = first_missed_step_,
-                                 .segments_hash = threads_at_lock_.empty() ? segments_hash_ : 0};
+  runtime_api::ControlConformance& conformance =
+      result.control_conformance = {.first_missed_step = first_missed_step_,
+                                    .segments_hash = threads_at_lock_.empty() ? segments_hash_ : 0};
   for (size_t index = 0; index < pending_default_steps_.size(); ++index) {
     if (pending_default_steps_[index].ordinal == 0) continue;
-    fidelity.first_missed_step =
-        std::min(fidelity.first_missed_step, followed_plan_.entries[index].step);
+    conformance.first_missed_step =
+        std::min(conformance.first_missed_step, followed_plan_.entries[index].step);
   }
   if (!has_executed(followed_plan_.last_shared_read)) return;
   const StepIdentity& failing_step = followed_plan_.failing_step;
   const bool has_later_step =
       has_executed(failing_step) && last_steps_.at(followed_plan_.failing_thread) != failing_step;
-  fidelity.progress = has_later_step ? kAfterFailingStep : kAfterLastSharedRead;
+  conformance.progress = has_later_step ? kAfterFailingStep : kAfterLastSharedRead;
 }
 
 // A wakeup choice is no operation of `thread`, so it has the stack of the thread that has

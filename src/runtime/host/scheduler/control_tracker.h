@@ -20,15 +20,15 @@ class ControlTracker {
   // Call these three for each step, the last one after Scheduler::execute_step. The first returns
   // the entries of `followed_plan` that belong to the step, with their original step numbers.
   std::span<const PrefixEntry> begin_step(const StepOptions& options);
-  void note_chosen_thread(ThreadId thread);
+  void record_chosen_thread(ThreadId thread);
   void end_step(std::span<const PrefixEntry> prefix_entries);
 
   // The entries of `followed_plan` at `planned_step` are impossible.
-  void note_missed_entries(uint32_t planned_step) {
+  void record_missed_entries(uint32_t planned_step) {
     first_missed_step_ = std::min(first_missed_step_, planned_step);
   }
 
-  // Sets the control_plan and control_fidelity of `result`.
+  // Sets the control_plan and control_conformance of `result`.
   void describe_schedule(runtime_api::ScheduleResult& result) const;
 
  private:
@@ -55,7 +55,7 @@ class ControlTracker {
   const runtime_api::ControlPlan& followed_plan_;
   std::vector<StepIdentity> pending_default_steps_;  // An element is cleared when it is reached.
   uint32_t first_missed_step_ = runtime_api::ControlPlan::kNoStep;
-  uint64_t segments_hash_ = 0;  // As in runtime_api::ControlFidelity.
+  uint64_t segments_hash_ = 0;  // As in runtime_api::ControlConformance.
   ThreadSet threads_at_lock_;   // Those whose last hashed segment ends at a lock, after a stall.
 
   runtime_api::ControlPlan recorded_plan_;

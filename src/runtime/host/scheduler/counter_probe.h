@@ -21,7 +21,7 @@ class CounterProbe {
   // certain that the loop has no counter.
   bool add_reading(Machine& machine, ThreadId thread, const Context& context, int64_t index);
   // A counter may be in shared memory.
-  void note_shared_write() { may_have_counter_ = true; }
+  void record_shared_write() { may_have_counter_ = true; }
 
  private:
   using Words = std::vector<uint32_t>;

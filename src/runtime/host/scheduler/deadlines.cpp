@@ -79,7 +79,7 @@ void Deadlines::add_reading(const VirtualClock::Reading& reading, bool is_equal,
                      is_equal ? 1 : std::max(max_duration_ns, VirtualClock::kMinReadingDurationNs));
   update_due_threads();
   // A thread that wakes may end the polling, so the readings become short again.
-  if (!(waiting & due_).empty()) clock_.note_change();
+  if (!(waiting & due_).empty()) clock_.record_change();
 }
 
 void Deadlines::hide_time(uint64_t begin_ns, ThreadId observer) {
@@ -104,7 +104,7 @@ void Deadlines::inherit_clock_offset(ThreadId parent, ThreadId child) {
   }
 }
 
-void Deadlines::note_possible_stalls(uint32_t step, const ThreadSet& waiting) {
+void Deadlines::record_possible_stalls(uint32_t step, const ThreadSet& waiting) {
   const ThreadSet new_threads = waiting - with_possible_stall_;
   for (ThreadId thread : new_threads) {
     undo_log_.insert_thread(with_possible_stall_, thread);

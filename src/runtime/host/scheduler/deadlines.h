@@ -42,7 +42,7 @@ class Deadlines {
     undo_log_.erase_thread(with_possible_stall_, thread);
     undo_log_.erase_thread(known_due_, thread);
   }
-  // Whether take_newly_due_threads and note_possible_stalls would have no effect.
+  // Whether take_newly_due_threads and record_possible_stalls would have no effect.
   bool is_known(const ThreadSet& waiting) const {
     return ((due_ - known_due_) | (waiting - with_possible_stall_)).empty();
   }
@@ -74,7 +74,7 @@ class Deadlines {
   void inherit_clock_offset(ThreadId parent, ThreadId child);
 
   // A stall of each member of `waiting` is possible at `step`.
-  void note_possible_stalls(uint32_t step, const ThreadSet& waiting);
+  void record_possible_stalls(uint32_t step, const ThreadSet& waiting);
   // The first such step in the current wait of `thread`.
   uint32_t get_first_stall_step(ThreadId thread) const { return first_stall_steps_[thread]; }
 
@@ -85,7 +85,7 @@ class Deadlines {
                      const ThreadSet& waiting);
   // The longest time for which one of `threads` has been stalled since it last ran.
   uint64_t find_longest_stall_ns(const ThreadSet& threads) const;
-  void note_thread_switch(ThreadId thread) {
+  void record_thread_switch(ThreadId thread) {
     if (stalls_ns_[thread] != 0) undo_log_.modify(stalls_ns_[thread]) = 0;
   }
 

@@ -48,7 +48,7 @@ void Fairness::restore_priority(ThreadId thread) {
   undo_log_.modify(sets_).with_lower_priority.erase(thread);
 }
 
-void Fairness::note_scheduled_thread(ThreadId thread) {
+void Fairness::record_scheduled_thread(ThreadId thread) {
   // Only a yield adds a thread to a window.
   if (yield_counts_at_switch_[thread] == yield_count_) return;
   undo_log_.modify(yield_counts_at_switch_[thread]) = yield_count_;

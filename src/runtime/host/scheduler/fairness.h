@@ -22,12 +22,12 @@ class Fairness {
   }
 
   // `thread` runs the next step and did not run the previous one.
-  void note_thread_switch(ThreadId thread) {
-    if (yield_count_ != 0) note_scheduled_thread(thread);
+  void record_thread_switch(ThreadId thread) {
+    if (yield_count_ != 0) record_scheduled_thread(thread);
   }
 
   // The remaining functions apply to the thread of the current step.
-  void note_yield(Yield kind) {
+  void record_yield(Yield kind) {
     if (kind > pending_yield_) undo_log_.modify(pending_yield_) = kind;
   }
   bool has_pending_yield() const { return pending_yield_ != Yield::kNone; }
@@ -55,7 +55,7 @@ class Fairness {
   };
 
   ThreadSet update_priorities(ThreadId previous_thread, const ThreadSet& enabled);
-  void note_scheduled_thread(ThreadId thread);
+  void record_scheduled_thread(ThreadId thread);
   // Removes `threads` from the set `member` of the windows of `owners`.
   void remove_from_windows(ThreadSet& owners, ThreadSet Window::*member, const ThreadSet& threads);
   // Includes the effect of the pending yield.

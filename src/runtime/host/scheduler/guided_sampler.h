@@ -59,7 +59,7 @@ class GuidedSampler {
     return deviations_;
   }
 
-  void note_step(const runtime_api::Step& step) {
+  void record_step(const runtime_api::Step& step) {
     next_choice_ = guide_.unknown_step_choice;
     const auto entry = indexes_by_key_.find({step.thread, step.operation, step.object});
     if (entry == indexes_by_key_.end() || entry->second.empty()) return;

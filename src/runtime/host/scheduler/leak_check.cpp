@@ -145,13 +145,13 @@ bool LeakCheck::matches_memory(const Witness& witness) {
 }
 
 // `witness` is sorted by address. Nearby words are one input.
-void LeakCheck::note_inputs(const Witness& witness) {
+void LeakCheck::record_inputs(const Witness& witness) {
   for (size_t first = 0, last = 0; first < witness.size(); first = ++last) {
     while (last + 1 < witness.size() &&
            witness[last + 1].address - witness[last].address <= kLineSize) {
       ++last;
     }
-    state_.sync.machine.note_query_input(
+    state_.sync.machine.record_query_input(
         {witness[first].address, witness[last].address + sizeof(uint64_t)});
   }
 }
@@ -171,7 +171,7 @@ bool LeakCheck::find_witness(uint64_t key, uint32_t finished_thread,
     if (!scan->has_reached_all_blocks()) {
       // A schedule that follows this one's tape then scans only if it has the same blocks.
       for (const HeapBlock& block : scan->list_unreached_blocks()) {
-        state_.sync.machine.note_query_input(
+        state_.sync.machine.record_query_input(
             {block.descriptor_address, block.descriptor_address + sizeof(uint64_t)});
       }
       ++witness_word_count_;
@@ -186,7 +186,7 @@ bool LeakCheck::find_witness(uint64_t key, uint32_t finished_thread,
     std::ranges::sort(*witness, {}, &WitnessWord::address);
   }
   std::rotate(witnesses.begin(), witness, witness + 1);
-  note_inputs(witnesses.front());
+  record_inputs(witnesses.front());
   return true;
 }
 

@@ -39,7 +39,7 @@ class LeakCheck {
   ThreadSet list_running_threads(uint32_t finished_thread) const;
   uint64_t hash_roots(uint32_t finished_thread) const;
   bool matches_memory(const Witness& witness);
-  void note_inputs(const Witness& witness);
+  void record_inputs(const Witness& witness);
   bool find_witness(uint64_t key, uint32_t finished_thread, std::optional<HeapScan>& scan);
   void scan_heap(uint32_t finished_thread, std::optional<HeapScan>& scan);
   void scan_thread(HeapScan& scan, ThreadId thread, bool is_stack_live);

@@ -8,8 +8,8 @@
 namespace heddle::runtime {
 namespace {
 
-// Threads only poll while the verdicts of waiting loops are at most this many steps apart.
-constexpr uint32_t kMaxVerdictDistance = 2048;
+// Threads only poll while the detections of waiting loops are at most this many steps apart.
+constexpr uint32_t kMaxDetectionDistance = 2048;
 
 bool is_kernel_command(const Request& request, KernelCommand command) {
   return request.header.operation == OperationKind::kFileOperation &&
@@ -101,12 +101,12 @@ void LoopPolicy::take_slice_extension(std::span<const PrefixEntry> deviations) {
   }
 }
 
-void LoopPolicy::note_thread_switch(ThreadId thread, bool is_preemption) {
+void LoopPolicy::record_thread_switch(ThreadId thread, bool is_preemption) {
   const uint32_t step = state_.progress.step_count - 1;
   state_.progress.deferred_end_step =
       is_preemption ? step + state_.spins.count_deferred_steps(thread) : 0;
-  fairness_.note_thread_switch(thread);
-  starvation_check_.note_thread_switch(step, thread);
+  fairness_.record_thread_switch(thread);
+  starvation_check_.record_thread_switch(step, thread);
   polling_loops_.restart_all_series();
   ineffective_yields_.end_deviation();
 }
@@ -118,80 +118,80 @@ void LoopPolicy::record_step_site(ThreadId thread) {
                           suspended.request.object);
 }
 
-void LoopPolicy::note_change(const Operation& operation) {
+void LoopPolicy::record_change(const Operation& operation) {
   const Request& request = operation.request;
   const ThreadSet& spinning = state_.spins.get_spinning_threads();
   const ThreadSet starved = spinning.empty() ? ThreadSet() : state_.spins.list_starved_threads();
-  state_.spins.note_change(operation.thread, request.object, operation.object);
+  state_.spins.record_change(operation.thread, request.object, operation.object);
   if (!(starved - spinning).empty()) {
     force_yield(Fairness::Yield::kToAll);
     record_removed_choice();
   }
   if (operation.object.cell.is_overlapped) {
-    state_.spins.note_overlapping_change(operation.thread,
-                                         {request.object, request.object + request.header.size});
+    state_.spins.record_overlapping_change(operation.thread,
+                                           {request.object, request.object + request.header.size});
   }
 }
 
-bool LoopPolicy::note_step(const Operation& operation, Word old_state, Word reply) {
+bool LoopPolicy::record_step(const Operation& operation, Word old_state, Word reply) {
   const ThreadId thread = operation.thread;
   const OperationKind kind = operation.request.header.operation;
   const bool is_changed = operation.state != old_state || is_plain_store(operation.request.header);
-  state_.spins.note_step(operation, old_state);
+  state_.spins.record_step(operation, old_state);
   if (is_kernel_command(operation.request, KernelCommand::kUseStream)) {
     // A loop that logs can be a spin. Another thread's call may change what its calls return.
     undo_log_.insert_thread(operation.object.observers, thread);
-    state_.spins.note_change(thread, operation.request.object, operation.object);
+    state_.spins.record_change(thread, operation.request.object, operation.object);
   } else if (!can_be_part_of_spin(operation.request, reply)) {
-    state_.spins.note_side_effect(thread);
+    state_.spins.record_side_effect(thread);
     if (kind == OperationKind::kConditionWait || kind == OperationKind::kFutexWait) {
-      state_.spins.note_new_waiter(operation.request.object);
+      state_.spins.record_new_waiter(operation.request.object);
     } else if (kind == OperationKind::kThreadCancel) {
       state_.spins.interrupt_spin(operation.request.value);
       state_.blocked.invalidate_threads(state_.blocked.get_threads());
     }
   }
 
-  return note_possible_poll(operation, is_changed);
+  return record_possible_poll(operation, is_changed);
 }
 
-bool LoopPolicy::note_possible_poll(const Operation& operation, bool is_changed) {
+bool LoopPolicy::record_possible_poll(const Operation& operation, bool is_changed) {
   if (is_changed && is_atomic_operation(operation.request.header.operation))
     state_.progress.last_atomic_change_step = state_.progress.step_count;
   const ThreadId thread = operation.thread;
   const OperationKind kind = operation.request.header.operation;
   bool is_poll = false;
   if (is_atomic_operation(kind) && is_changed) {
-    polling_loops_.note_progress();
-    state_.sync.clock.note_change();
+    polling_loops_.record_progress();
+    state_.sync.clock.record_change();
   } else if (is_lock_operation(kind)) {
-    if (std::exchange(state_.progress.wrote_since_lock, false)) polling_loops_.note_progress();
+    if (std::exchange(state_.progress.wrote_since_lock, false)) polling_loops_.record_progress();
     is_poll = true;
   } else if (is_atomic_operation(kind) || operation.request.header.wait_mode == WaitMode::kTry) {
     is_poll = true;
   } else if (kind == OperationKind::kYield || kind == OperationKind::kSleep) {
-    if (kind == OperationKind::kYield) note_yield(Fairness::Yield::kToStarved);
-    polling_loops_.note_wait();
+    if (kind == OperationKind::kYield) record_yield(Fairness::Yield::kToStarved);
+    polling_loops_.record_wait();
   }
-  if (is_poll) polling_loops_.note_poll(operation.object.use_counts);
+  if (is_poll) polling_loops_.record_poll(operation.object.use_counts);
   if (!polling_loops_.is_repeating()) return false;
 
   const Context& context = state_.threads[thread].context;
-  const PollingLoops::Verdict verdict = polling_loops_.note_step(
+  const PollingLoops::LoopState state = polling_loops_.record_step(
       {state_.progress.step_count - 1, combine_hashes(context.rip, context.rsp),
        operation.request.object, operation.object.use_counts, state_.get_remaining_step_count(),
        is_poll, is_changed});
-  if (verdict == PollingLoops::Verdict::kRunning) return false;
+  if (state == PollingLoops::LoopState::kRunning) return false;
   force_yield(Fairness::Yield::kToAll);
   if (state_.enabled.size() > 1) record_removed_choice();
-  if (verdict == PollingLoops::Verdict::kWaiting) {
+  if (state == PollingLoops::LoopState::kWaiting) {
     limit_waiting_loop();
   } else {
-    extensions_.note_endless_loops(make_singleton(thread));
+    extensions_.record_endless_loops(make_singleton(thread));
   }
   if (ineffective_yields_.is_active())
     ineffective_yields_.end_unbounded_loop(state_.progress.step_count);
-  return verdict == PollingLoops::Verdict::kWaiting;
+  return state == PollingLoops::LoopState::kWaiting;
 }
 
 // The steps of a thread that polls alone are sequential, but it is usually hung. So that such a
@@ -199,7 +199,7 @@ bool LoopPolicy::note_possible_poll(const Operation& operation, bool is_changed)
 void LoopPolicy::limit_waiting_loop() {
   const uint32_t step_count = state_.progress.step_count;
   StepRange& steps = undo_log_.modify(waiting_loop_steps_);
-  if (step_count - steps.end > kMaxVerdictDistance) steps.begin = step_count;
+  if (step_count - steps.end > kMaxDetectionDistance) steps.begin = step_count;
   steps.end = step_count;
   // A last thread that never yields may be checking the test's results.
   if (state_.sync.unfinished_threads.size() == 1 &&
@@ -219,42 +219,43 @@ bool LoopPolicy::is_making_progress() const {
   const uint32_t step_count = state_.progress.step_count;
   const auto [begin, end] = waiting_loop_steps_;
   // The waiters of a contended lock poll all the time, while its holders work.
-  const bool is_only_polling = step_count - end <= kMaxVerdictDistance &&
+  const bool is_only_polling = step_count - end <= kMaxDetectionDistance &&
                                end >= std::max(begin, state_.progress.last_atomic_change_step) +
                                           state_.settings.max_steps / 2;
   return !is_only_polling && !state_.spins.is_livelock(step_count);
 }
 
-void LoopPolicy::note_segment(const SegmentResult& segment) {
+void LoopPolicy::record_segment(const SegmentResult& segment) {
   if (segment.has_shared_write) {
-    state_.spins.note_shared_write(state_.get_running_thread());
+    state_.spins.record_shared_write(state_.get_running_thread());
     state_.progress.wrote_since_lock = true;
   }
-  note_possible_scan(segment);
+  record_possible_scan(segment);
 }
 
-void LoopPolicy::note_possible_scan(const SegmentResult& segment) {
-  if (polling_loops_.is_repeating_without_progress() && polling_loops_.note_segment(segment)) {
-    state_.sync.clock.note_change();
+void LoopPolicy::record_possible_scan(const SegmentResult& segment) {
+  if (polling_loops_.is_repeating_without_progress() && polling_loops_.record_segment(segment)) {
+    state_.sync.clock.record_change();
   }
 }
 
-void LoopPolicy::note_arrival(uint64_t arrival_hash, bool has_polled_clock) {
+void LoopPolicy::record_arrival(uint64_t arrival_hash, bool has_polled_clock) {
   const ThreadId thread = state_.get_running_thread();
   const SuspendedThread& suspended = state_.threads[thread];
   if (has_polled_clock) {
-    note_yield(Fairness::Yield::kToAll);
-    polling_loops_.note_wait();
+    record_yield(Fairness::Yield::kToAll);
+    polling_loops_.record_wait();
   }
   // An iteration that has a deviation is not a spin.
-  if (!state_.sync.deviations.get_taken_deviations().empty()) state_.spins.note_side_effect(thread);
-  const auto verdict = state_.spins.note_arrival(
+  if (!state_.sync.deviations.get_taken_deviations().empty())
+    state_.spins.record_side_effect(thread);
+  const auto state = state_.spins.record_arrival(
       thread, state_.progress.step_count, suspended.context, suspended.request, arrival_hash);
-  if (verdict == SpinDetector::Verdict::kUndecided) {
+  if (state == SpinDetector::SpinState::kUndecided) {
     state_.ending = Ending::kFailedSpeculation;
     return;
   }
-  if (verdict == SpinDetector::Verdict::kRunning) {
+  if (state == SpinDetector::SpinState::kRunning) {
     const Request& request = suspended.request;
     if (request.header.operation == OperationKind::kConditionSignal) {
       resume_loops_before_relock(suspended.object->waiters);
@@ -263,13 +264,13 @@ void LoopPolicy::note_arrival(uint64_t arrival_hash, bool has_polled_clock) {
     }
     return;
   }
-  polling_loops_.note_wait();
+  polling_loops_.record_wait();
   // Two such threads enable each other, and would starve a third. One that is being confirmed would
   // starve the waiters of its lock.
-  if (verdict == SpinDetector::Verdict::kSpinningWithChanges) {
+  if (state == SpinDetector::SpinState::kSpinningWithChanges) {
     force_yield(Fairness::Yield::kToStarved);
   }
-  if (verdict == SpinDetector::Verdict::kLeftLoop) restricted_loops_.add_loop(locate_loop());
+  if (state == SpinDetector::SpinState::kLeftLoop) restricted_loops_.add_loop(locate_loop());
 }
 
 void LoopPolicy::offer_ineffective_yields() {
@@ -281,7 +282,7 @@ void LoopPolicy::offer_ineffective_yields() {
   }
 }
 
-void LoopPolicy::note_yield(Fairness::Yield kind) {
+void LoopPolicy::record_yield(Fairness::Yield kind) {
   if (state_.sync.thread_count == 1 || state_.is_timer_thread_running()) return;
   if (ineffective_yields_.is_active() &&
       ineffective_yields_.ignore_yield(state_.progress.step_count)) {
@@ -292,14 +293,14 @@ void LoopPolicy::note_yield(Fairness::Yield kind) {
   if (!fairness_.has_pending_yield()) {
     undo_log_.erase_thread(forced_yielders_, state_.get_running_thread());
   }
-  fairness_.note_yield(kind);
+  fairness_.record_yield(kind);
 }
 
 // The thread is in a loop that does not end by itself.
 void LoopPolicy::force_yield(Fairness::Yield kind) {
   locate_loop();
   undo_log_.insert_thread(forced_yielders_, state_.get_running_thread());
-  fairness_.note_yield(kind);
+  fairness_.record_yield(kind);
 }
 
 void LoopPolicy::offer_ineffective_loop(LoopId loop, bool includes_sleeps) {

@@ -58,26 +58,26 @@ class LoopPolicy {
   // The events of a step, in their order.
 
   // `thread` runs the step and did not run the previous one.
-  void note_thread_switch(ThreadId thread, bool is_preemption);
+  void record_thread_switch(ThreadId thread, bool is_preemption);
   // Keeps the site of the step, so that restrict_switch_points can tell whether it is repeated.
   [[gnu::noinline]] void record_step_site(ThreadId thread);
   // `operation` has changed its object.
-  void note_change(const Operation& operation);
+  void record_change(const Operation& operation);
   // Returns whether the running thread has proved to poll without end.
-  bool note_step(const Operation& operation, Word old_state, Word reply);
-  void note_segment(const SegmentResult& segment);
+  bool record_step(const Operation& operation, Word old_state, Word reply);
+  void record_segment(const SegmentResult& segment);
   // The parts of those two calls that concern PollingLoops.
-  bool note_possible_poll(const Operation& operation, bool is_changed);
-  void note_possible_scan(const SegmentResult& segment);
+  bool record_possible_poll(const Operation& operation, bool is_changed);
+  void record_possible_scan(const SegmentResult& segment);
   // The running thread has reached its next visible operation, with hash_arrival `arrival_hash`.
-  void note_arrival(uint64_t arrival_hash, bool has_polled_clock);
+  void record_arrival(uint64_t arrival_hash, bool has_polled_clock);
   // Offers IneffectiveYields if the running thread is about to lose priority by its own yields.
   void offer_ineffective_yields();
 
   // These apply to the running thread.
 
   // The program yields, sleeps, times out or polls the clock.
-  [[gnu::noinline]] void note_yield(Fairness::Yield kind);
+  [[gnu::noinline]] void record_yield(Fairness::Yield kind);
   [[gnu::noinline]] void offer_ineffective_loop(LoopId loop, bool includes_sleeps);
   // Returns whether a slice extension keeps `thread` running.
   [[gnu::noinline]] bool postpone_interruption(ThreadId thread);
@@ -85,11 +85,11 @@ class LoopPolicy {
   [[gnu::noinline]] LoopId locate_loop();
 
   // A heuristic has interrupted a loop that may be finite, or denied it a deviation, so "complete"
-  // must name max_loop_iterations. Without `loop`, note_excluded_threads finds the loop.
+  // must name max_loop_iterations. Without `loop`, record_excluded_threads finds the loop.
   [[gnu::noinline]] void record_removed_choice(std::optional<LoopId> loop = std::nullopt);
   // `threads` could run, but have lost priority. The report lists their loops.
-  void note_excluded_threads(const ThreadSet& threads) {
-    if (!state_.has_passed_switch_steps()) restricted_loops_.note_excluded_threads(threads);
+  void record_excluded_threads(const ThreadSet& threads) {
+    if (!state_.has_passed_switch_steps()) restricted_loops_.record_excluded_threads(threads);
   }
 
   // After the last step. Removes from `result` the switch points that the heuristics exclude, lists

@@ -85,7 +85,7 @@ Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* st
   const uint32_t time = sync.happens_before.get_time(thread);
   const VectorClock clock = sync.happens_before.get_clock(thread);
   if (!is_atomic_operation(kind) && kind != OperationKind::kThreadStart) {
-    sync.visibility.note_x86_barrier(thread, sync.deviations.get_step());
+    sync.visibility.record_x86_barrier(thread, sync.deviations.get_step());
   }
   if (!is_atomic_operation(kind) && sync.process_memory.is_tracking()) [[unlikely]]
     operation.usage_error = find_private_wakeup(operation, state_.blocked.get_threads());
@@ -107,12 +107,12 @@ Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* st
     state_.end_schedule(thread, make_fault_request(sync.machine, request.object));
     return 0;
   }
-  state_.blocked.note_operation(kind, operation.object, operation.state, is_changed);
+  state_.blocked.record_operation(kind, operation.object, operation.state, is_changed);
   const bool has_effect = is_changed || is_plain_store(request.header);
   if (has_effect) {
-    if (!is_lock_operation(kind)) sync.stream_calls.note_publication(thread);
-    time_.note_change(operation);
-    loops_.note_change(operation);
+    if (!is_lock_operation(kind)) sync.stream_calls.record_publication(thread);
+    time_.record_change(operation);
+    loops_.record_change(operation);
   }
   if (size != 0 && state_.is_detecting && !is_plain_access(request.header))
     check_access(operation, old_state, time, clock);
@@ -120,8 +120,8 @@ Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* st
     if (kind == OperationKind::kThreadCreate) add_thread(thread, static_cast<ThreadId>(reply));
     return reply;
   }
-  time_.note_step(operation, has_effect, reply);
-  if (loops_.note_step(operation, old_state, reply)) time_.note_waiting_loop();
+  time_.record_step(operation, has_effect, reply);
+  if (loops_.record_step(operation, old_state, reply)) time_.record_waiting_loop();
   const Word stored_value = operation.older_state.value_or(operation.state);
   if (is_atomic_operation(kind)) step->stored_value = static_cast<uint64_t>(stored_value);
   if (size == sizeof(Word)) {
@@ -156,7 +156,7 @@ Word OperationExecutor::interrupt_wait(Operation& operation) {
   state_.undo_log.erase_thread(operation.object.waiters, operation.thread);
   // Readers may be polling a lock that only this waiting writer has kept from them.
   if (operation.request.header.operation == OperationKind::kWriteLock) {
-    state_.spins.note_change(operation.thread, operation.request.object, operation.object);
+    state_.spins.record_change(operation.thread, operation.request.object, operation.object);
   }
   if (operation.is_cancelled()) return ECANCELED;
   if (mode == WaitMode::kBlock) {
@@ -204,9 +204,9 @@ void OperationExecutor::add_thread(ThreadId parent, ThreadId child) {
   state_.is_first_creation = state_.sync.thread_count == 2;
   if (state_.is_first_creation) state_.progress.first_creation_step = state_.progress.step_count;
   state_.detector.reset_thread(child);
-  state_.spins.note_side_effect(child);
+  state_.spins.record_side_effect(child);
   loops_.get_polling_loops().restart_all_series();
-  time_.note_thread_creation(parent, child);
+  time_.record_thread_creation(parent, child);
   const Context& parent_context = state_.threads[parent].context;
   state_.undo_log.modify(state_.threads[child]) = {
       .request = {{.operation = OperationKind::kThreadStart}},

@@ -37,7 +37,7 @@ class PctSampler {
       deviations.choose_randomly(draw_number());
     }
   }
-  void note_deviation() { deviation_steps_.pop_back(); }
+  void record_deviation() { deviation_steps_.pop_back(); }
 
   ThreadId choose_thread(uint32_t step, const StepOptions& options) {
     for (size_t index = 0; index < change_steps_.size(); ++index) {

@@ -27,7 +27,7 @@ constexpr uint32_t kInitialIterationCount = 2;
 
 }  // namespace
 
-void PollingLoops::note_poll(UseCounts& use_counts) {
+void PollingLoops::record_poll(UseCounts& use_counts) {
   undo_log_.modify(series_);
   undo_log_.modify(use_counts);
   for (size_t index = 0; index < series_.size(); ++index) {
@@ -41,13 +41,13 @@ void PollingLoops::note_poll(UseCounts& use_counts) {
   }
 }
 
-void PollingLoops::note_wait() {
+void PollingLoops::record_wait() {
   if (loops_[0].first_repeated_step != 0 && idle_steps_.begin >= loops_[0].first_step) {
     close_idle_steps(true);
   }
 }
 
-PollingLoops::Verdict PollingLoops::note_step(const Step& step) {
+PollingLoops::LoopState PollingLoops::record_step(const Step& step) {
   if (is_extended()) ++undo_log_.modify(extended_step_count_);
   UseCounts& visits = visits_by_site_[step.site];
   for (size_t index = 0; index < loops_.size(); ++index) {
@@ -63,14 +63,14 @@ PollingLoops::Verdict PollingLoops::note_step(const Step& step) {
     excluded_steps_.push_front(undo_log_,
                                {{loop.first_repeated_step, step.number + 1}, locate_loop_()});
     restart_all_series();
-    return index == 0 ? Verdict::kWaiting : Verdict::kWaitingWithChanges;
+    return index == 0 ? LoopState::kWaiting : LoopState::kWaitingWithChanges;
   }
   if (step.is_poll && !step.is_changed && loops_[0].is_repeating &&
       step.number >= loops_[0].first_repeated_step &&
       step.use_counts[0].count > std::max(kInitialIterationCount, max_loop_iterations_)) {
     add_idle_step(step);
   }
-  return Verdict::kRunning;
+  return LoopState::kRunning;
 }
 
 void PollingLoops::add_idle_step(const Step& step) {
@@ -192,7 +192,7 @@ bool PollingLoops::can_extend(const Loop& loop, const Step& step) const {
          has_spare_steps(step.remaining_step_count);
 }
 
-bool PollingLoops::note_segment(const SegmentResult& segment) {
+bool PollingLoops::record_segment(const SegmentResult& segment) {
   if (segment.has_shared_write && !idle_steps_.has_trailing_write) {
     undo_log_.modify(idle_steps_).has_trailing_write = true;
   }

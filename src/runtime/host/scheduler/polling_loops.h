@@ -34,7 +34,7 @@ class PollingLoops {
     bool is_changed;  // Whether the operation changed its object.
   };
 
-  enum class Verdict { kRunning, kWaiting, kWaitingWithChanges };
+  enum class LoopState { kRunning, kWaiting, kWaitingWithChanges };
 
   PollingLoops(UndoLog& undo_log, const ScheduleSettings& settings, LoopLocator locate_loop)
       : undo_log_(undo_log),
@@ -43,27 +43,27 @@ class PollingLoops {
         locate_loop_(std::move(locate_loop)) {}
 
   // A read that changed nothing, or a lock operation, on the object that has `use_counts`.
-  void note_poll(UseCounts& use_counts);
+  void record_poll(UseCounts& use_counts);
   // Since the thread began to run.
   uint32_t get_poll_count() const { return series_[1].poll_count; }
   bool has_polled() const { return get_poll_count() != 0; }
   // The thread changed data that other threads can see.
-  void note_progress() { restart_series(0); }
+  void record_progress() { restart_series(0); }
   // The thread yields, sleeps or spins, so the polls before that were part of a waiting loop.
-  void note_wait();
+  void record_wait();
   void restart_all_series() {
     for (size_t index = 0; index < series_.size(); ++index) restart_series(index);
   }
 
-  // While this holds, each step must be passed to note_step, after the calls above.
+  // While this holds, each step must be passed to record_step, after the calls above.
   bool is_repeating() const { return loops_[0].is_repeating || loops_[1].is_repeating; }
   // The thread must yield unless the result is kRunning.
-  [[gnu::noinline]] Verdict note_step(const Step& step);
+  [[gnu::noinline]] LoopState record_step(const Step& step);
 
-  // While this holds, each segment must be passed to note_segment.
+  // While this holds, each segment must be passed to record_segment.
   bool is_repeating_without_progress() const { return loops_[0].is_repeating; }
   // Returns whether the segment is a part of a scan.
-  [[gnu::noinline]] bool note_segment(const SegmentResult& segment);
+  [[gnu::noinline]] bool record_segment(const SegmentResult& segment);
 
   // Estimates how many steps from `step` on can poll the object with `use_counts` without a verdict
   // or a call of the LoopLocator.

@@ -21,7 +21,7 @@ class RestrictedLoops {
   bool has_located_loop() const { return !located_threads_.empty(); }
   LoopId get_current_loop(ThreadId thread) const { return current_loops_[thread]; }
 
-  void note_excluded_threads(const ThreadSet& excluded) {
+  void record_excluded_threads(const ThreadSet& excluded) {
     const ThreadSet threads = excluded & unlisted_threads_;
     for (ThreadId thread : threads) {
       undo_log_.erase_thread(unlisted_threads_, thread);

@@ -153,7 +153,7 @@ void run_sampled_step(Scheduler& scheduler, const StepOptions& options, PctSampl
   execute_traced_step(scheduler, thread, trace_detail, result);
   for (const runtime_api::Deviation& deviation : deviations.get_taken_deviations()) {
     result.sampled_prefix.push_back({step, deviation.choice});
-    sampler.note_deviation();
+    sampler.record_deviation();
   }
 }
 
@@ -171,7 +171,7 @@ void run_guided_step(Scheduler& scheduler, const StepOptions& options, GuidedSam
   }
   scheduler.take_slice_extension(forced_deviations);
   execute_traced_step(scheduler, thread, TraceDetail::kSteps, result);
-  if (step < result.steps.size()) sampler.note_step(result.steps.back());
+  if (step < result.steps.size()) sampler.record_step(result.steps.back());
   for (const runtime_api::Deviation& deviation : deviations.get_taken_deviations()) {
     result.sampled_prefix.push_back({step, deviation.choice});
   }
@@ -195,7 +195,7 @@ bool run_tracked_step(Scheduler& scheduler, const StepOptions& options,
   deviations.begin_step(step, entries);
   if (options.stalls.contains(thread)) offer_stalls(scheduler, options);
   scheduler.take_slice_extension(entries);
-  tracker.note_chosen_thread(thread);
+  tracker.record_chosen_thread(thread);
   scheduler.execute_step(thread);
   return is_thread_possible && deviations.get_taken_deviations().size() == entries.size();
 }
@@ -213,7 +213,7 @@ void run_tracked_schedule(Scheduler& scheduler, const Prefix& prefix,
         std::ranges::upper_bound(prefix, progress.step_count, {}, &PrefixEntry::step));
     const std::span<const PrefixEntry> entries = forced.empty() ? planned : forced;
     if (!run_tracked_step(scheduler, *options, entries, *tracker)) {
-      tracker->note_missed_entries(entries.front().step);
+      tracker->record_missed_entries(entries.front().step);
     }
     tracker->end_step(forced);
   }

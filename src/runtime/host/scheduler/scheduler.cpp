@@ -77,7 +77,7 @@ void Scheduler::execute_single_step(ThreadId thread, runtime_api::Step& step) {
   step.is_forced = thread != options_.default_thread && !is_stall;
   step.is_preemption = step.is_forced && options_.is_preemptive;
   if (step.is_forced && options_.enabled.contains(progress.previous_thread)) {
-    loops_.get_extensions().note_preemption(progress.previous_thread);
+    loops_.get_extensions().record_preemption(progress.previous_thread);
   }
   count_step(step);
   if (state_.sync.pending_wakeup.count == 0)
@@ -133,8 +133,8 @@ void Scheduler::count_step(const runtime_api::Step& step) {
 
 // Returns false if the operation of `thread` proves to block, so that the step has no effect.
 bool Scheduler::switch_threads(ThreadId thread, bool is_preemption) {
-  loops_.note_thread_switch(thread, is_preemption);
-  time_.note_thread_switch(thread);
+  loops_.record_thread_switch(thread, is_preemption);
+  time_.record_thread_switch(thread);
   if (thread != state_.sync.timer_thread) state_.progress.continued_thread = thread;
   return state_.blocked.switch_threads(std::exchange(state_.progress.previous_thread, thread),
                                        thread);

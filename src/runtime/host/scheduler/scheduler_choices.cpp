@@ -50,7 +50,7 @@ const StepOptions* Scheduler::choose_options() {
   schedulable = time_.select_preferred_threads(schedulable);
   if (loops_.is_preemption_free() && schedulable.contains(previous)) options_.is_preemptive = false;
   options_.excluded = state_.enabled - schedulable;
-  if (!options_.excluded.empty()) loops_.note_excluded_threads(options_.excluded);
+  if (!options_.excluded.empty()) loops_.record_excluded_threads(options_.excluded);
   if (woken = woken & schedulable; !woken.empty()) {
     options_.default_thread = woken.find_first();
   } else {

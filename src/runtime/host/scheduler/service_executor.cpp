@@ -104,9 +104,9 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
     case Service::kReturnValue:
       return request.value;
     case Service::kReportChange:
-      state_.spins.note_change(thread, request.object, state_.sync.get_object(request.object));
-      state_.spins.note_side_effect(thread);
-      loops_.get_polling_loops().note_progress();
+      state_.spins.record_change(thread, request.object, state_.sync.get_object(request.object));
+      state_.spins.record_side_effect(thread);
+      loops_.get_polling_loops().record_progress();
       state_.blocked.invalidate_threads(state_.sync.get_object(request.object).dependents);
       return 0;
     case Service::kReadClock: {
@@ -122,7 +122,7 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
       state_.leak_check.execute_command(thread);
       return 0;
     case Service::kReportFailedCheck:
-      time_.note_failed_check();
+      time_.record_failed_check();
       return 0;
     case Service::kNoteException:
       throw_sites_.add_site({request.object,

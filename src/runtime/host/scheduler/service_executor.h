@@ -37,7 +37,7 @@ class ServiceExecutor {
   // In service_executor_processes.cpp.
   Word execute_process_service(ThreadId thread);
   void copy_process(ThreadId parent, ProcessId child);
-  void note_fork_site(ProcessId child);
+  void record_fork_site(ProcessId child);
   // For a death of `process` by `signal` at the running thread's position.
   uint64_t compute_death_site(ProcessId process, int signal) const;
   ChildFailure classify_failure(ProcessId process, int signal) const;

@@ -28,7 +28,7 @@ void ServiceExecutor::execute_mapping_service(ThreadId thread) {
     }
   };
   aliases.for_each_canonical_part(addresses, [&](AddressRange part) {
-    if (is_write) state_.spins.note_kernel_write(thread, part);
+    if (is_write) state_.spins.record_kernel_write(thread, part);
     if (service != Service::kAccessMapping) return;
     check_access(part);
     is_write ? state_.sync.kernel_stores.add_store(thread, part)

@@ -51,7 +51,7 @@ Word ServiceExecutor::execute_process_service(ThreadId thread) {
       copy_process(thread, process);
       return 0;
     case Service::kNoteForkSite:
-      note_fork_site(process);
+      record_fork_site(process);
       return 0;
     case Service::kClassifyFailure:
       return static_cast<Word>(classify_failure(process, static_cast<int>(request.operand)));
@@ -82,7 +82,7 @@ void ServiceExecutor::copy_process(ThreadId parent, ProcessId child) {
   if (state_.is_detecting) state_.detector.copy_process(child);
 }
 
-void ServiceExecutor::note_fork_site(ProcessId child) {
+void ServiceExecutor::record_fork_site(ProcessId child) {
   const runtime_api::Stack& stack = get_running_stack(state_);
   state_.undo_log.modify(fork_sites_[child]) =
       hash_bytes(stack.data(), std::span(stack).size_bytes());
@@ -179,7 +179,7 @@ void ServiceExecutor::cancel_request(ThreadId thread) {
 
 void ServiceExecutor::end_thread(ThreadId thread) {
   state_.undo_log.modify(state_.sync.unfinished_threads).erase(thread);
-  state_.spins.note_thread_end();
+  state_.spins.record_thread_end();
   state_.blocked.invalidate_threads(state_.blocked.get_threads());
 }
 

@@ -34,7 +34,7 @@ bool SliceExtensions::postpone_interruption(const Interruption& interruption) {
     undo_log_.modify(interruption_steps_[thread]) = uint64_t{step} + max_step_count_;
   } else if (step >= interruption_steps_[thread]) {
     if (may_poll || remaining_step_count <= reserved_step_count_) {
-      note_endless_loops(make_singleton(thread));
+      record_endless_loops(make_singleton(thread));
     } else {
       undo_log_.insert_thread(state_.with_long_extension, thread);
     }
@@ -42,7 +42,7 @@ bool SliceExtensions::postpone_interruption(const Interruption& interruption) {
   return state_.postponed.contains(thread);
 }
 
-void SliceExtensions::note_endless_loops(const ThreadSet& threads) {
+void SliceExtensions::record_endless_loops(const ThreadSet& threads) {
   const ThreadSet endless = threads & state_.postponed;
   if (endless.empty()) return;
   undo_log_.modify(state_);

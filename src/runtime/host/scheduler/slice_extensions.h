@@ -53,14 +53,14 @@ class SliceExtensions {
   // The threads for which postpone_interruption has returned true, and may do so again.
   const ThreadSet& get_postponed_threads() const { return state_.postponed; }
   // Ends the extensions of the postponed members of `threads`, whose loops count as endless.
-  void note_endless_loops(const ThreadSet& threads);
+  void record_endless_loops(const ThreadSet& threads);
   // Whether an endless loop has run for more than max_steps / kStepDivisor additional steps.
   bool has_long_endless_loop() const {
     return has_extension() && !(state_.endless & state_.with_long_extension).empty();
   }
 
   bool is_preemption_free(ThreadId thread) const { return state_.prepaid.contains(thread); }
-  void note_preemption(ThreadId thread) { undo_log_.erase_thread(state_.prepaid, thread); }
+  void record_preemption(ThreadId thread) { undo_log_.erase_thread(state_.prepaid, thread); }
 
   // Whether the last of `prefix_entry_count` entries is an extension that no finite loop has used.
   bool is_last_entry_unused(uint32_t prefix_entry_count) const {

@@ -33,23 +33,23 @@ bool is_relative_sleep(const Request& request) {
 SpinDetector::SpinDetector(SyncState& sync, uint32_t max_loop_iterations)
     : sync_(sync), max_repeated_spin_count_(std::max(kMaxRepeatedSpinCount, max_loop_iterations)) {}
 
-SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, uint32_t step_count,
-                                                 const Context& context, const Request& request,
-                                                 uint64_t arrival_hash) {
+SpinDetector::SpinState SpinDetector::record_arrival(ThreadId thread, uint32_t step_count,
+                                                     const Context& context, const Request& request,
+                                                     uint64_t arrival_hash) {
   UndoLog& undo_log = sync_.undo_log;
   ThreadHistory& history = histories_[thread];
-  const Verdict verdict = find_loop(thread, context, request, arrival_hash);
-  if (verdict == Verdict::kUndecided) return verdict;
+  const SpinState state = find_loop(thread, context, request, arrival_hash);
+  if (state == SpinState::kUndecided) return state;
   if (history.confirmation_steps_left != 0) {
-    if (verdict == Verdict::kRunning) {
+    if (state == SpinState::kRunning) {
       undo_log.modify(history.confirmation_steps_left) = 0;
       undo_log.modify(sets_.confirmed) = {};
-      return Verdict::kLeftLoop;
+      return SpinState::kLeftLoop;
     }
-    if (--undo_log.modify(history.confirmation_steps_left) != 0) return verdict;
+    if (--undo_log.modify(history.confirmation_steps_left) != 0) return state;
     undo_log.modify(sets_.confirmed).insert(thread);
   }
-  if (verdict == Verdict::kRunning) {
+  if (state == SpinState::kRunning) {
     if (history.advanced_step_count != 0) undo_log.modify(history.advanced_step_count) = 0;
     // find_loop recognizes a lock or store only at its third visit, so an intact loop keeps its
     // grant.
@@ -58,21 +58,21 @@ SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, uint32_t step_
           history.begin <= history.loop_begin ? history.granted_step_count - 1 : 0;
     }
     if (!sets_.spinning.empty() && request.header.size != 0) resume_conflicting_loops(request);
-    return verdict;
+    return state;
   }
 
   if (history.granted_step_count != 0 && --undo_log.modify(history.granted_step_count) != 0) {
-    return Verdict::kRunning;
+    return SpinState::kRunning;
   }
 
-  if (verdict == Verdict::kSpinningWithChanges) {
+  if (state == SpinState::kSpinningWithChanges) {
     const bool is_close = step_count - spin_series_.last_step_count <= kMaxLoopLength;
     SpinSeries& series = undo_log.modify(spin_series_);
     if (!is_close) series = {};
-    ++series.verdict_count;
+    ++series.detection_count;
     series.last_step_count = step_count;
   }
-  return disable_thread(thread, request) ? verdict : Verdict::kRunning;
+  return disable_thread(thread, request) ? state : SpinState::kRunning;
 }
 
 ThreadSet SpinDetector::list_starved_threads() const {
@@ -85,7 +85,7 @@ ThreadSet SpinDetector::list_starved_threads() const {
 
 bool SpinDetector::is_livelock(uint32_t step_count) const {
   constexpr uint32_t kMinVerdictCount = 8;
-  return spin_series_.verdict_count >= kMinVerdictCount &&
+  return spin_series_.detection_count >= kMinVerdictCount &&
          step_count - spin_series_.last_step_count <= kMaxLoopLength;
 }
 
@@ -235,10 +235,8 @@ bool SpinDetector::add_fused_steps(ThreadId thread, const FusionPlan& plan,
   return true;
 }
 
-[[gnu::always_inline]] inline SpinDetector::Verdict SpinDetector::find_loop(ThreadId thread,
-                                                                            const Context& context,
-                                                                            const Request& request,
-                                                                            uint64_t arrival_hash) {
+[[gnu::always_inline]] inline SpinDetector::SpinState SpinDetector::find_loop(
+    ThreadId thread, const Context& context, const Request& request, uint64_t arrival_hash) {
   const ThreadHistory& history = histories_[thread];
   Visit& visit = get_visit(thread, history.end);
   if (needs_replaced_visit(thread, history.end)) save_visit(thread, history.end);
@@ -247,15 +245,15 @@ bool SpinDetector::add_fused_steps(ThreadId thread, const FusionPlan& plan,
   visit.is_inexact = false;
   visit.stack = {};
 
-  Verdict verdict = Verdict::kRunning;
+  SpinState state = SpinState::kRunning;
   if (!get_stack_range(thread, context).contains(context.rsp)) {
-    note_side_effect(thread);  // The extent of another stack, such as a coroutine's, is unknown.
+    record_side_effect(thread);  // The extent of another stack, such as a coroutine's, is unknown.
   } else {
     if (is_typical_of_spin(request.header)) hash_stack_top(thread, context, visit);
-    if (history.begin != history.end) verdict = search_visits(thread, context);
+    if (history.begin != history.end) state = search_visits(thread, context);
   }
   get_tag(thread, history.end) = make_visit_tag(visit.hash, visit.stack.top);
-  return verdict;
+  return state;
 }
 
 void SpinDetector::for_each_match(ThreadId thread, auto matches, auto visit) const {
@@ -309,34 +307,34 @@ void SpinDetector::hash_stack_top(ThreadId thread, const Context& context, Visit
   visit.stack.top = sync_.machine.hash_stack_top(thread, context);
 }
 
-SpinDetector::Verdict SpinDetector::search_visits(ThreadId thread, const Context& context) {
+SpinDetector::SpinState SpinDetector::search_visits(ThreadId thread, const Context& context) {
   Visit& visit = get_visit(thread, histories_[thread].end);
   StackHashes& hashes = visit.stack;
   const uint32_t register_tag = make_visit_tag(visit.hash, 0);
   if (hashes.top == 0) {
-    if (!has_equal_registers(thread, visit)) return Verdict::kRunning;
-    if (visit.is_inexact) return Verdict::kUndecided;
+    if (!has_equal_registers(thread, visit)) return SpinState::kRunning;
+    if (visit.is_inexact) return SpinState::kUndecided;
     hashes.top = sync_.machine.hash_stack_top(thread, context);
   }
   const AddressRange stack{context.rsp, get_stack_range(thread, context).end};
   const uint32_t tag = make_visit_tag(visit.hash, hashes.top);
   const auto has_tag = [=](auto tags) { return (tags == tag) | (tags == register_tag); };
-  Verdict verdict = Verdict::kRunning;
+  SpinState state = SpinState::kRunning;
   for_each_match(thread, has_tag, [&](uint32_t number) {
     const Visit& earlier = get_visit(thread, number);
     if (earlier.hash != visit.hash || (earlier.stack.top != hashes.top && earlier.stack.top != 0))
       return false;
     if (earlier.is_inexact) {
-      verdict = Verdict::kUndecided;
+      state = SpinState::kUndecided;
       return true;
     }
     if (hashes.full == 0 && stack.size() > kStackTopBytes)
       hashes.full = sync_.machine.hash_memory(stack);
     if (earlier.stack.top == 0 || earlier.stack.full != hashes.full) return false;
-    verdict = check_loop(thread, number);
+    state = check_loop(thread, number);
     return true;
   });
-  return verdict;
+  return state;
 }
 
 bool SpinDetector::is_same_object(ThreadId thread, uint64_t address) const {
@@ -350,27 +348,28 @@ bool SpinDetector::has_other_value(const Visit& visit) const {
   return state != std::bit_cast<Word>(visit.old_state);
 }
 
-SpinDetector::Verdict SpinDetector::check_loop(ThreadId thread, uint32_t loop_begin) {
+SpinDetector::SpinState SpinDetector::check_loop(ThreadId thread, uint32_t loop_begin) {
   ThreadHistory& history = histories_[thread];
   // No other thread changed these objects, or the visits would have been dropped.
-  Verdict verdict = Verdict::kSpinning;
+  SpinState state = SpinState::kSpinning;
   for (uint32_t number = loop_begin; number < history.end; ++number) {
     const Visit& visit = get_visit(thread, number);
-    if (visit.is_plain_load && visit.size != 0 && has_other_value(visit)) return Verdict::kRunning;
+    if (visit.is_plain_load && visit.size != 0 && has_other_value(visit))
+      return SpinState::kRunning;
     if (!visit.is_changed) continue;
-    verdict = Verdict::kSpinningWithChanges;
+    state = SpinState::kSpinningWithChanges;
     uint32_t first = loop_begin;
     while (get_visit(thread, first).address != visit.address ||
            get_visit(thread, first).size != visit.size) {
       ++first;
     }
-    if (has_other_value(get_visit(thread, first))) return Verdict::kRunning;
+    if (has_other_value(get_visit(thread, first))) return SpinState::kRunning;
   }
   sync_.undo_log.modify(history.loop_begin) = loop_begin;
-  return verdict;
+  return state;
 }
 
-void SpinDetector::note_step(const Operation& operation, Word old_state) {
+void SpinDetector::record_step(const Operation& operation, Word old_state) {
   UndoLog& undo_log = sync_.undo_log;
   VisitNumbers& numbers = undo_log.modify<VisitNumbers>(histories_[operation.thread]);
   const OperationKind kind = operation.request.header.operation;
@@ -413,21 +412,21 @@ void SpinDetector::drop_visits(ThreadId thread, auto is_outdated) {
   if (sets_.spinning.contains(thread) && begin > history.loop_begin) enable_thread(thread);
 }
 
-void SpinDetector::note_new_waiter(uint64_t address) {
+void SpinDetector::record_new_waiter(uint64_t address) {
   for (ThreadId waker : sets_.wakers) {
     drop_visits(waker,
                 [&](const Visit& visit) { return visit.is_wake && visit.address == address; });
   }
 }
 
-void SpinDetector::note_kernel_write(ThreadId thread, AddressRange range) {
+void SpinDetector::record_kernel_write(ThreadId thread, AddressRange range) {
   for (ThreadId observer : sync_.unfinished_threads) {
     if (observer == thread) continue;
     drop_visits(observer, [&](const Visit& visit) { return visit.overlaps(range); });
   }
 }
 
-void SpinDetector::note_thread_end() {
+void SpinDetector::record_thread_end() {
   for (ThreadId observer : sync_.unfinished_threads) {
     drop_visits(observer, [](const Visit& visit) { return visit.is_robust_lock; });
   }
@@ -465,18 +464,18 @@ void SpinDetector::drop_other_observers(ThreadId thread, uint64_t address, SyncO
   }
 }
 
-void SpinDetector::note_overlapping_change(ThreadId thread, AddressRange range) {
+void SpinDetector::record_overlapping_change(ThreadId thread, AddressRange range) {
   for (uint64_t address = range.begin - sizeof(Word) + 1; address < range.end; ++address) {
     SyncObject* object = sync_.objects.find_value(sync_.processes.get_key(address));
     if (object != nullptr && address + object->cell.max_access_size > range.begin) {
-      note_change(thread, address, *object);
+      record_change(thread, address, *object);
     }
   }
 }
 
 // A load of more than one word has no stored value, so any write may have changed it. The other
 // loads of a thread that does not spin yet are compared in check_loop.
-void SpinDetector::note_plain_write() {
+void SpinDetector::record_plain_write() {
   for (ThreadId reader : sets_.plain_readers& sync_.unfinished_threads) {
     const bool is_spinning = sets_.spinning.contains(reader);
     drop_visits(reader, [&](const Visit& visit) {
@@ -486,17 +485,17 @@ void SpinDetector::note_plain_write() {
   }
 }
 
-void SpinDetector::note_shared_write(ThreadId thread) {
-  note_side_effect(thread);
-  if (spin_series_.verdict_count != 0) sync_.undo_log.modify(spin_series_) = {};
-  if (!sets_.plain_readers.empty()) note_plain_write();
+void SpinDetector::record_shared_write(ThreadId thread) {
+  record_side_effect(thread);
+  if (spin_series_.detection_count != 0) sync_.undo_log.modify(spin_series_) = {};
+  if (!sets_.plain_readers.empty()) record_plain_write();
   if (sets_.without_objects.empty()) return;
   const ThreadSet pollers = sets_.without_objects;
   for (ThreadId poller : pollers) interrupt_spin(poller);
 }
 
 void SpinDetector::interrupt_spin(ThreadId thread) {
-  note_side_effect(thread);
+  record_side_effect(thread);
   enable_thread(thread);
 }
 

@@ -30,7 +30,7 @@ namespace heddle::runtime {
 
 class SpinDetector {
  public:
-  enum class Verdict {
+  enum class SpinState {
     kRunning,
     kSpinning,
     kSpinningWithChanges,  // Each iteration changes an object and restores it, as locking does.
@@ -51,10 +51,10 @@ class SpinDetector {
 
   // `thread` has reached its next visible operation. A spinning thread is disabled unless it is
   // being confirmed. `arrival_hash` is the result of hash_arrival.
-  Verdict note_arrival(ThreadId thread, uint32_t step_count, const Context& context,
-                       const Request& request, uint64_t arrival_hash);
+  SpinState record_arrival(ThreadId thread, uint32_t step_count, const Context& context,
+                           const Request& request, uint64_t arrival_hash);
   // The operation of the last arrival has been executed, on an object that held `old_state`.
-  void note_step(const Operation& operation, Word old_state);
+  void record_step(const Operation& operation, Word old_state);
   // These four are for StepFusion. The first describes the last step of `thread`.
   uint64_t get_last_state(ThreadId thread) const {
     return get_visit(thread, histories_[thread].end - 1).old_state[0];
@@ -72,28 +72,28 @@ class SpinDetector {
   bool add_fused_steps(ThreadId thread, const FusionPlan& plan, const FusedSteps& steps);
 
   // `thread` has changed the object at `address`.
-  void note_change(ThreadId thread, uint64_t address, SyncObject& object) {
+  void record_change(ThreadId thread, uint64_t address, SyncObject& object) {
     if (object.observers.size() > (object.observers.contains(thread) ? 1 : 0)) {
       drop_other_observers(thread, address, object);
     }
   }
   // `thread` has changed the bytes of `range`, which other atomic objects may include.
-  [[gnu::noinline]] void note_overlapping_change(ThreadId thread, AddressRange range);
+  [[gnu::noinline]] void record_overlapping_change(ThreadId thread, AddressRange range);
   // A system call of `thread` changes the bytes of `range`, which may be large.
-  void note_kernel_write(ThreadId thread, AddressRange range);
+  void record_kernel_write(ThreadId thread, AddressRange range);
   // A thread has ended, which releases its robust mutexes without changing their states.
-  void note_thread_end();
+  void record_thread_end();
   // A thread has started to wait at `address`, so a signal or futex wake there has an effect.
-  [[gnu::noinline]] void note_new_waiter(uint64_t address);
+  [[gnu::noinline]] void record_new_waiter(uint64_t address);
   // Grants an iteration to the disabled loops whose accesses conflict with `request`.
   [[gnu::noinline]] void resume_conflicting_loops(const Request& request);
   // `thread` has done something that an iteration of a spin cannot do.
-  void note_side_effect(ThreadId thread) {
+  void record_side_effect(ThreadId thread) {
     VisitNumbers& numbers = histories_[thread];
     if (numbers.begin != numbers.end) sync_.undo_log.modify(numbers).begin = numbers.end;
   }
   // As above, and it may end loops that poll plain memory.
-  void note_shared_write(ThreadId thread);
+  void record_shared_write(ThreadId thread);
   // The next iteration of `thread` may differ although none of its objects has changed.
   [[gnu::noinline]] void interrupt_spin(ThreadId thread);
 
@@ -188,7 +188,7 @@ class SpinDetector {
 
   // Verdicts of kSpinningWithChanges in close succession, without a shared write in between.
   struct SpinSeries {
-    uint32_t verdict_count;
+    uint32_t detection_count;
     uint32_t last_step_count;
     uint64_t counter_stop_count;  // The verdicts for which stops_at_counter has chosen the step.
   };
@@ -212,19 +212,19 @@ class SpinDetector {
   uint32_t& get_tag(ThreadId thread, uint32_t number) const {
     return visits_[thread].tags[number % kVisitCapacity / kTagBlockSize][number % kTagBlockSize];
   }
-  Verdict find_loop(ThreadId thread, const Context& context, const Request& request,
-                    uint64_t arrival_hash);
+  SpinState find_loop(ThreadId thread, const Context& context, const Request& request,
+                      uint64_t arrival_hash);
   // These two are for the pending `visit`.
   void hash_stack_top(ThreadId thread, const Context& context, Visit& visit);
   bool has_equal_registers(ThreadId thread, const Visit& visit) const;
-  [[gnu::noinline]] Verdict search_visits(ThreadId thread, const Context& context);
+  [[gnu::noinline]] SpinState search_visits(ThreadId thread, const Context& context);
   // Calls `visit` with the number of each earlier visit whose tag `matches`, the latest first,
   // until that returns true.
   void for_each_match(ThreadId thread, auto matches, auto visit) const;
   // Whether `address` names the same byte for `thread` as in the selected process.
   bool is_same_object(ThreadId thread, uint64_t address) const;
   bool has_other_value(const Visit& visit) const;
-  [[gnu::noinline]] Verdict check_loop(ThreadId thread, uint32_t loop_begin);
+  [[gnu::noinline]] SpinState check_loop(ThreadId thread, uint32_t loop_begin);
   // Returns false if the loop must continue to its sleep, or to an update of its counter.
   [[gnu::noinline]] bool disable_thread(ThreadId thread, const Request& request);
   // Returns false if the loop has a counter, and its pending operation is not the chosen update.
@@ -235,7 +235,7 @@ class SpinDetector {
                                               SyncObject& object);
   // Drops the visits of `thread` up to the last one for which `is_outdated` holds.
   void drop_visits(ThreadId thread, auto is_outdated);
-  [[gnu::noinline]] void note_plain_write();
+  [[gnu::noinline]] void record_plain_write();
   [[gnu::noinline]] void enable_thread(ThreadId thread);
 
   SyncState& sync_;

@@ -41,7 +41,7 @@ class StarvationCheck {
     return starved;
   }
 
-  void note_thread_switch(uint32_t step, ThreadId thread) {
+  void record_thread_switch(uint32_t step, ThreadId thread) {
     undo_log_.erase_thread(state_.unscheduled, thread);
     undo_log_.modify(burst_begin_) = step;
   }

@@ -231,7 +231,7 @@ bool StepFusion::start_fusion(uint32_t max_step_count) {
   state_.progress.fused_step_count += steps->step_count;
   state_.progress.steps_fingerprint.append_steps(steps->fingerprint, steps->step_count);
   if (VirtualClock& clock = state_.sync.clock; clock.has_recent_reading()) {
-    clock.note_accesses(result.access_count + steps->step_count);
+    clock.record_accesses(result.access_count + steps->step_count);
   }
   if (state_.is_detecting) {
     state_.detector.add_segment(state_.get_accessor(thread_), result.accesses,
@@ -244,10 +244,10 @@ void StepFusion::apply_fused_step() {
   const SuspendedThread& suspended = state_.threads[thread_];
   const Operation operation{state_.sync, thread_, suspended.request, *suspended.object};
   const bool is_changed = plan_.steps[position_].effect.is_changed;
-  if (is_changed) time_.note_change(operation);
-  time_.note_step(operation, is_changed, 0);
-  loops_.note_possible_poll(operation, is_changed);
-  loops_.note_possible_scan(segments_[position_]);
+  if (is_changed) time_.record_change(operation);
+  time_.record_step(operation, is_changed, 0);
+  loops_.record_possible_poll(operation, is_changed);
+  loops_.record_possible_scan(segments_[position_]);
   if (plan_.period != 1) move_to_position(position_ + 1 == plan_.period ? 0 : position_ + 1);
   if (--remaining_step_count_ != 0) return;
   phase_ = Phase::kConfirming;

@@ -22,7 +22,7 @@ void ThreadRunner::run_thread(ThreadId thread, Word reply) {
   state_.blocked.finish_step(thread);
   if (!is_suspended) return;
   const bool is_timed = state_.threads[thread].request.header.wait_mode == WaitMode::kTimed;
-  loops_.note_arrival(arrival_hash_, time_.has_polled_clock());
+  loops_.record_arrival(arrival_hash_, time_.has_polled_clock());
   if (is_timed) time_.start_wait();
   loops_.offer_ineffective_yields();
   if (is_timed) time_.offer_ineffective_sleeps();
@@ -58,8 +58,8 @@ bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
       }
     }
     const bool has_shared_write = segment.has_shared_write;
-    time_.note_segment(segment);
-    loops_.note_segment(segment);
+    time_.record_segment(segment);
+    loops_.record_segment(segment);
 
     const RequestHeader header = segment.request.header;
     restore_displaced_value(state_.sync);

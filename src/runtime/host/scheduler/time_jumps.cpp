@@ -11,12 +11,12 @@ bool TimeJumps::add_jump(Jump jump, uint64_t end_ns, uint64_t earlier_stall_ns) 
   if (jump.is_long) {
     undo_log_.modify(long_jump_end_ns_) = end_ns;
     ++undo_log_.modify(account_.long_jump_count);
-    note_passed_limit();
+    record_passed_limit();
   }
   return jump.is_long;
 }
 
-void TimeJumps::note_timeout(uint32_t step, const Deadlines::Wait& wait) {
+void TimeJumps::record_timeout(uint32_t step, const Deadlines::Wait& wait) {
   if (account_.long_jump_count == 0 || step >= first_indirect_timeout_step_) return;
   // A wait that begins after its deadline has no duration.
   if (wait.deadline_ns <= long_jump_end_ns_ || wait.duration_ns == 0) {
@@ -26,16 +26,16 @@ void TimeJumps::note_timeout(uint32_t step, const Deadlines::Wait& wait) {
 
 void TimeJumps::add_work_time(uint64_t duration_ns) {
   undo_log_.modify(account_.work_time_ns) += duration_ns;
-  if (has_long_work_time(account_)) note_passed_limit();
+  if (has_long_work_time(account_)) record_passed_limit();
 }
 
-void TimeJumps::note_wait_ended_by_work(ThreadId thread, const Deadlines::Wait& wait,
-                                        uint32_t first_stall_step) {
+void TimeJumps::record_wait_ended_by_work(ThreadId thread, const Deadlines::Wait& wait,
+                                          uint32_t first_stall_step) {
   if (wait.duration_ns <= account_.longest_wait.duration_ns) return;
   undo_log_.modify(account_.longest_wait) = {wait.duration_ns, first_stall_step, thread};
 }
 
-void TimeJumps::note_failed_check() {
+void TimeJumps::record_failed_check() {
   undo_log_.modify(failed_check_) = FailedCheck{account_, detector_.get_findings().size()};
 }
 
@@ -93,7 +93,7 @@ void TimeJumps::describe_jumps(const StackTable& stacks,
   }
 }
 
-void TimeJumps::note_passed_limit() {
+void TimeJumps::record_passed_limit() {
   if (account_.earlier_finding_count) return;
   undo_log_.modify(account_.earlier_finding_count) = detector_.get_findings().size();
 }

@@ -36,17 +36,17 @@ class TimeJumps {
   bool add_jump(Jump jump, uint64_t end_ns, uint64_t earlier_stall_ns);
   uint64_t get_long_jump_count() const { return account_.long_jump_count; }
   // `wait` times out at `step`, without a stall.
-  void note_timeout(uint32_t step, const Deadlines::Wait& wait);
+  void record_timeout(uint32_t step, const Deadlines::Wait& wait);
   // As in runtime_api::ControlPlan.
   uint32_t get_first_indirect_timeout_step() const { return first_indirect_timeout_step_; }
   void add_work_time(uint64_t duration_ns);
   uint64_t get_work_time_ns() const { return account_.work_time_ns; }
   // The longest wait that ends at no cost while threads work may be a watchdog.
-  void note_wait_ended_by_work(ThreadId thread, const Deadlines::Wait& wait,
-                               uint32_t first_stall_step);
+  void record_wait_ended_by_work(ThreadId thread, const Deadlines::Wait& wait,
+                                 uint32_t first_stall_step);
 
   // A test framework has printed its first failed check. Later jumps cannot have caused it.
-  void note_failed_check();
+  void record_failed_check();
   bool has_failed_check() const { return failed_check_.has_value(); }
 
   // Returns the jumps before the first failed check, if more than max_stall has passed.
@@ -82,7 +82,7 @@ class TimeJumps {
   bool has_long_work_time(const Account& account) const {
     return account.work_time_ns != 0 && account.work_time_ns + account.delay_ns > max_stall_ns_;
   }
-  void note_passed_limit();
+  void record_passed_limit();
 
   UndoLog& undo_log_;
   const Detector& detector_;

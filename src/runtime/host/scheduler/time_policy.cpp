@@ -47,7 +47,7 @@ ThreadSet TimePolicy::update_deadlines() {
   const ThreadSet woken = update_period();
   if (loops_.resume_loops_before_relock(deadlines_.take_newly_due_threads()))
     state_.update_candidates();
-  deadlines_.note_possible_stalls(state_.progress.step_count, state_.waiting);
+  deadlines_.record_possible_stalls(state_.progress.step_count, state_.waiting);
   return woken;
 }
 
@@ -66,7 +66,7 @@ ThreadSet TimePolicy::update_period() {
   const uint64_t deadline_ns = deadlines_.find_earliest_wait(state_.waiting).deadline_ns;
   const uint64_t duration_ns = deadline_ns - clock_.get_time_ns();
   if (duration_ns > max_duration_ns) return {};
-  loops_.note_excluded_threads(state_.enabled);
+  loops_.record_excluded_threads(state_.enabled);
   time_jumps_.add_work_time(duration_ns);
   state_.progress.has_interrupted_work = true;
   const ThreadSet running = state_.enabled;
@@ -74,8 +74,8 @@ ThreadSet TimePolicy::update_period() {
   state_.update_candidates();
   const ThreadSet due = state_.enabled - running;
   for (ThreadId thread : due) {
-    time_jumps_.note_wait_ended_by_work(thread, deadlines_.get_wait(thread),
-                                        deadlines_.get_first_stall_step(thread));
+    time_jumps_.record_wait_ended_by_work(thread, deadlines_.get_wait(thread),
+                                          deadlines_.get_first_stall_step(thread));
   }
   return due;
 }
@@ -92,7 +92,7 @@ void TimePolicy::begin_step(ThreadId thread, ThreadId default_thread) {
   // An entry that postpones a timeout depends on it as much as the entries after it.
   if (thread != default_thread &&
       (deadlines_.get_due_threads() & state_.blocked.get_threads()).contains(default_thread)) {
-    time_jumps_.note_timeout(state_.progress.step_count - 1, deadlines_.get_wait(default_thread));
+    time_jumps_.record_timeout(state_.progress.step_count - 1, deadlines_.get_wait(default_thread));
   }
   if (control_ == TimeControl::kShowStallsAfterWakeups) {
     earlier_waiters_ = list_threads_awaiting_wakeup();
@@ -103,8 +103,8 @@ void TimePolicy::begin_step(ThreadId thread, ThreadId default_thread) {
   }
 }
 
-void TimePolicy::note_thread_switch(ThreadId thread) {
-  deadlines_.note_thread_switch(thread);
+void TimePolicy::record_thread_switch(ThreadId thread) {
+  deadlines_.record_thread_switch(thread);
   if (!deadlines_.get_due_threads().contains(thread)) state_.progress.has_interrupted_work = false;
 }
 
@@ -113,7 +113,7 @@ void TimePolicy::end_wait() {
   const bool is_timeout = state_.blocked.get_threads().contains(thread);
   if (is_timeout && !state_.waiting.contains(thread) &&
       !loops_.get_ineffective_yields().includes_sleeps()) {
-    time_jumps_.note_timeout(state_.progress.step_count - 1, deadlines_.get_wait(thread));
+    time_jumps_.record_timeout(state_.progress.step_count - 1, deadlines_.get_wait(thread));
   }
   if (state_.waiting.contains(thread)) {
     stall_until_deadline(TimeJumps::Cause::kStall);
@@ -122,35 +122,35 @@ void TimePolicy::end_wait() {
     loops_.get_ineffective_yields().ignore_yield(state_.progress.step_count,
                                                  IneffectiveYields::kYieldsPerSleep);
   } else if (is_timeout) {
-    loops_.note_yield(Fairness::Yield::kToStarved);
+    loops_.record_yield(Fairness::Yield::kToStarved);
   }
   if (is_timeout && deadlines_.get_wait(thread).duration_ns != 0) {
-    slices_.note_wakeup(thread);
+    slices_.record_wakeup(thread);
     // If other threads still work, `thread` may be the one that ends their loops.
     if (!(state_.enabled - deadlines_.get_due_threads()).empty()) {
-      loops_.get_extensions().note_endless_loops(state_.sync.unfinished_threads -
-                                                 deadlines_.get_due_threads());
+      loops_.get_extensions().record_endless_loops(state_.sync.unfinished_threads -
+                                                   deadlines_.get_due_threads());
     }
   }
   deadlines_.end_wait(thread);
 }
 
-void TimePolicy::note_change(const Operation& operation) {
+void TimePolicy::record_change(const Operation& operation) {
   if (!slices_.has_period() || !is_atomic_operation(operation.request.header.operation)) return;
   state_.undo_log.modify(operation.object.change_step_count) = state_.progress.step_count;
-  slices_.note_change(operation.thread,
-                      operation.object.observers & state_.sync.unfinished_threads);
+  slices_.record_change(operation.thread,
+                        operation.object.observers & state_.sync.unfinished_threads);
 }
 
-void TimePolicy::note_step(const Operation& operation, bool is_changed, Word reply) {
-  if (slices_.is_tracked(operation.thread)) note_sliced_step(operation, is_changed);
+void TimePolicy::record_step(const Operation& operation, bool is_changed, Word reply) {
+  if (slices_.is_tracked(operation.thread)) record_sliced_step(operation, is_changed);
   if (clock_.has_recent_reading() && !can_avoid_kernel(operation.request, reply) &&
       operation.request.value != kNeedsStepReply) {
-    clock_.note_system_call();
+    clock_.record_system_call();
   }
 }
 
-void TimePolicy::note_sliced_step(const Operation& operation, bool is_changed) {
+void TimePolicy::record_sliced_step(const Operation& operation, bool is_changed) {
   using enum OperationKind;
   const OperationKind kind = operation.request.header.operation;
   // The thread is an observer if no other thread has changed the object since it last used it.
@@ -160,7 +160,7 @@ void TimePolicy::note_sliced_step(const Operation& operation, bool is_changed) {
                        (is_locking_or_unlocking(kind) && !state_.progress.wrote_since_lock);
   const bool is_flag_poll = is_repeated_poll && is_atomic_operation(kind) &&
                             operation.object.change_step_count <= slices_.get_period_begin();
-  if (!slices_.note_step({operation.thread, is_idle, is_flag_poll, is_lock_operation(kind)}))
+  if (!slices_.record_step({operation.thread, is_idle, is_flag_poll, is_lock_operation(kind)}))
     return;
 
   const std::optional<TimeSlices::EarliestDeadline> deadline = find_earliest_deadline();
@@ -192,20 +192,20 @@ uint64_t TimePolicy::count_uneventful_steps(bool are_steps_idle) const {
   return has_slow_steps() ? std::min(count, slow_end_step_ - state_.progress.step_count) : count;
 }
 
-void TimePolicy::note_thread_creation(ThreadId parent, ThreadId child) {
+void TimePolicy::record_thread_creation(ThreadId parent, ThreadId child) {
   if (is_control_schedule()) deadlines_.inherit_clock_offset(parent, child);
 }
 
-void TimePolicy::note_segment(const SegmentResult& segment) {
+void TimePolicy::record_segment(const SegmentResult& segment) {
   if (segment.has_shared_write) {
-    clock_.note_change();
-    counter_probe_.note_shared_write();
+    clock_.record_change();
+    counter_probe_.record_shared_write();
   }
   if (has_read_clock_) timed_access_count_ += segment.access_count;
   if (clock_.has_recent_reading()) {
-    clock_.note_accesses(segment.access_count + 1);
+    clock_.record_accesses(segment.access_count + 1);
     // That service carries the result of a system call that the host has executed.
-    if (segment.request.header.service == Service::kReturnValue) clock_.note_system_call();
+    if (segment.request.header.service == Service::kReturnValue) clock_.record_system_call();
   }
   if (is_control_schedule()) {
     segments_hash_ += hash_words(std::array<uint64_t, 4>{segment.context.rip, segment.access_hash,
@@ -277,7 +277,7 @@ Word TimePolicy::read_program_clock(const Context& context, bool can_begin_step)
 
 uint64_t TimePolicy::read_clock_ns(bool is_equal) {
   const ThreadId thread = state_.get_running_thread();
-  state_.spins.note_side_effect(thread);
+  state_.spins.record_side_effect(thread);
   has_polled_clock_ |= clock_.is_polled();
   state_.update_candidates();
   const uint64_t begin_ns = clock_.get_time_ns();

@@ -52,16 +52,16 @@ class TimePolicy {
   // `thread` runs the step in place of `default_thread`, or is that thread.
   void begin_step(ThreadId thread, ThreadId default_thread);
   // `thread` runs the step and did not run the previous one.
-  void note_thread_switch(ThreadId thread);
+  void record_thread_switch(ThreadId thread);
   // The running thread is about to execute a timed operation.
   [[gnu::noinline]] void end_wait();
   // `operation` has changed its object.
-  void note_change(const Operation& operation);
-  void note_step(const Operation& operation, bool is_changed, Word reply);
+  void record_change(const Operation& operation);
+  void record_step(const Operation& operation, bool is_changed, Word reply);
   // The running thread has proved to poll without end.
-  void note_waiting_loop() { slices_.note_waiting_loop(state_.get_running_thread()); }
-  void note_thread_creation(ThreadId parent, ThreadId child);
-  void note_segment(const SegmentResult& segment);
+  void record_waiting_loop() { slices_.record_waiting_loop(state_.get_running_thread()); }
+  void record_thread_creation(ThreadId parent, ThreadId child);
+  void record_segment(const SegmentResult& segment);
   // Whether the step has done nothing but wait for time to pass. If so, its thread yields.
   bool has_polled_clock() const { return has_polled_clock_; }
   // The running thread has arrived at a timed operation.
@@ -75,7 +75,7 @@ class TimePolicy {
   Word read_program_clock(const Context& context, bool can_begin_step);
   uint64_t read_clock_ns(bool is_equal = false);
   bool offer_timer_delay(uint64_t deadline_ns, const Context& context);
-  void note_failed_check() { time_jumps_.note_failed_check(); }
+  void record_failed_check() { time_jumps_.record_failed_check(); }
 
   // As in runtime_api::ScheduleSummary.
   uint64_t get_late_work_time_ns() const;
@@ -109,7 +109,7 @@ class TimePolicy {
   using TimeControl = runtime_api::TimeControl;
 
   ThreadSet update_period();
-  [[gnu::noinline]] void note_sliced_step(const Operation& operation, bool is_changed);
+  [[gnu::noinline]] void record_sliced_step(const Operation& operation, bool is_changed);
   std::optional<TimeSlices::EarliestDeadline> find_earliest_deadline() const;
   uint32_t get_max_slice_step_count() const;
   // Under slow time, the work after all threads have once been blocked is taken to be

@@ -46,13 +46,13 @@ void TimeSlices::restart_period(uint32_t step, bool is_open) {
              is_open};
 }
 
-void TimeSlices::note_wakeup(ThreadId thread) {
+void TimeSlices::record_wakeup(ThreadId thread) {
   undo_log_.modify(slices_[thread]).steps_since_wakeup = 0;
   undo_log_.insert_thread(woken_, thread);
   undo_log_.insert_thread(tracked_, thread);
 }
 
-bool TimeSlices::note_step(const Step& step) {
+bool TimeSlices::record_step(const Step& step) {
   const ThreadId thread = step.thread;
   Slice& slice = undo_log_.modify(slices_[thread]);
   increment_saturating(slice.steps_since_wakeup);
@@ -72,7 +72,7 @@ bool TimeSlices::note_step(const Step& step) {
   if (step.is_flag_poll && slice.flag_poll_count < max_poll_count) ++slice.flag_poll_count;
   if (step.is_lock && slice.lock_count < max_poll_count) ++slice.lock_count;
   if (exhausted_.contains(thread)) {
-    note_final_step(thread);
+    record_final_step(thread);
     return false;
   }
   if (period_.has_final_steps) {
@@ -89,7 +89,7 @@ bool TimeSlices::note_step(const Step& step) {
 }
 
 // The caller has saved the thread's slice in the undo log.
-void TimeSlices::note_final_step(ThreadId thread) {
+void TimeSlices::record_final_step(ThreadId thread) {
   Slice& slice = slices_[thread];
   slice.steps_since_exhaustion = 0;
   if (!period_.has_final_steps) undo_log_.modify(period_).has_final_steps = true;
@@ -107,7 +107,7 @@ bool TimeSlices::check_slice(ThreadId thread, const std::optional<EarliestDeadli
                              uint32_t max_step_count) {
   const Slice& slice = slices_[thread];
   if (slice.idle_step_count >= get_max_idle_step_count()) {
-    note_waiting_loop(thread);
+    record_waiting_loop(thread);
     return false;
   }
   const bool may_be_bounded_spin = slice.idle_step_count >= kMinIdleStepCount;
@@ -154,7 +154,7 @@ void TimeSlices::end_slice(ThreadId thread, const std::optional<EarliestDeadline
       std::min(period_.used_time_ns, deadline ? deadline->remaining_ns : 0);
 }
 
-void TimeSlices::note_waiting_loop(ThreadId thread) {
+void TimeSlices::record_waiting_loop(ThreadId thread) {
   if (!has_period()) return;
   undo_log_.modify(slices_[thread]).idle_step_count = get_max_idle_step_count();
   undo_log_.insert_thread(polling_, thread);
@@ -162,7 +162,7 @@ void TimeSlices::note_waiting_loop(ThreadId thread) {
   exhaust_thread(thread);
 }
 
-void TimeSlices::note_change(ThreadId thread, ThreadSet readers) {
+void TimeSlices::record_change(ThreadId thread, ThreadSet readers) {
   if (ever_exhausted_.empty()) return;
   readers.erase(thread);
   if (woken_.contains(thread)) undo_log_.modify(open_ended_) = open_ended_ | readers;

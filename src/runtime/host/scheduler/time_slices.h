@@ -54,12 +54,12 @@ class TimeSlices {
 
   // The threads whose sleep or timed wait has ended within their last few steps.
   const ThreadSet& get_woken_threads() const { return woken_; }
-  void note_wakeup(ThreadId thread);
+  void record_wakeup(ThreadId thread);
 
-  // While this holds, the steps of `thread` must be passed to note_step.
+  // While this holds, the steps of `thread` must be passed to record_step.
   bool is_tracked(ThreadId thread) const { return period_.is_open || tracked_.contains(thread); }
   // Returns whether check_slice must be called.
-  bool note_step(const Step& step);
+  bool record_step(const Step& step);
   // Returns whether `thread` has used its slice for work. `max_step_count` limits the slice, so
   // that the schedule stays within max_steps.
   bool check_slice(ThreadId thread, const std::optional<EarliestDeadline>& deadline,
@@ -73,9 +73,9 @@ class TimeSlices {
   void skip_idle_steps(ThreadId thread, uint32_t count);
   void end_slice(ThreadId thread, const std::optional<EarliestDeadline>& deadline);
   // PollingLoops has found that `thread` polls without end.
-  void note_waiting_loop(ThreadId thread);
+  void record_waiting_loop(ThreadId thread);
   // `thread` changes an atomic that `readers` have used since its last change.
-  void note_change(ThreadId thread, ThreadSet readers);
+  void record_change(ThreadId thread, ThreadSet readers);
 
   bool has_exhausted_thread() const { return period_.has_exhausted_thread; }
   // Returns the members of `schedulable` that have priority. It is empty only if `schedulable` is.
@@ -123,7 +123,7 @@ class TimeSlices {
                               const std::optional<EarliestDeadline>& deadline) const;
   void exhaust_thread(ThreadId thread);
   void end_polling(ThreadId thread);
-  void note_final_step(ThreadId thread);
+  void record_final_step(ThreadId thread);
 
   UndoLog& undo_log_;
   const uint32_t max_steps_;

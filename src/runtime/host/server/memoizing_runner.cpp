@@ -72,8 +72,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
       ++counters_[runtime_api::kRunAheadUseCount];
     } else {
       compute_result(prefix, request, result);
-      subtree_sizes_.note_schedule(prefix, machine_.get_miss_tick_count(),
-                                   counters_[runtime_api::kEvictionCount]);
+      subtree_sizes_.record_schedule(prefix, machine_.get_miss_tick_count(),
+                                     counters_[runtime_api::kEvictionCount]);
       // While the subtrees fit into the cache, the order of the schedules costs nothing.
       if (subtree_sizes_.exceeds_cache()) {
         run_ahead_.advance_partners(prefix, result.summary,
@@ -156,7 +156,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     const uint32_t step = is_traced ? 0 : find_first_new_step(prefix);
     last_checkpoint_step_ = prefix.empty() ? 0 : prefix.back().step;
     if (!uses_prediction || !predict_schedule(step, prefix, request, result)) {
-      execute_and_certify_schedule(step, prefix, request, result);
+      execute_and_record_witness(step, prefix, request, result);
     }
     previous_prefix_ = prefix;
   }
@@ -180,7 +180,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     machine_.set_external_bytes(predictor_.get_arena_bytes());
     if (machine_.is_cache_full()) {
       return_to_step(0);
-      machine_.shrink_cache(std::bind_front(&PredictingMachine::note_eviction, &predictor_));
+      machine_.shrink_cache(std::bind_front(&PredictingMachine::record_eviction, &predictor_));
     }
   }
 
@@ -192,15 +192,15 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     const uint64_t start_ticks = __builtin_ia32_rdtsc();
     const bool is_confirmed = result.summary.status == ScheduleStatus::kExecuted &&
                               !has_unwatched_suspects() && predictor_.is_prediction_confirmed();
-    policy_.note_prediction({tick_count + __builtin_ia32_rdtsc() - start_ticks, step_count},
-                            is_confirmed);
+    policy_.record_prediction({tick_count + __builtin_ia32_rdtsc() - start_ticks, step_count},
+                              is_confirmed);
     if (!is_confirmed) result = {};
     counters_[runtime_api::kPredictedCount] += is_confirmed ? 1 : 0;
     return result.summary.is_reused = is_confirmed;
   }
 
-  void execute_and_certify_schedule(uint32_t step, const Prefix& prefix,
-                                    const BatchRequest& request, ScheduleResult& result) {
+  void execute_and_record_witness(uint32_t step, const Prefix& prefix, const BatchRequest& request,
+                                  ScheduleResult& result) {
     execute_schedule(step, prefix, request, result);
     // The cache can shrink only between schedules.
     if (result.summary.status == ScheduleStatus::kNeedsReplay && machine_.is_cache_full()) {
@@ -217,7 +217,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     }
     if (result.summary.status != ScheduleStatus::kExecuted) return;
     machine_.offer_tape();
-    predictor_.certify_schedule();
+    predictor_.record_witness();
   }
 
   bool has_unwatched_suspects() {
@@ -254,8 +254,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     }
     scheduler_.get_spin_detector().set_stack_hashing(SpinDetector::StackHashing::kAtKnownSites);
     const uint64_t miss_tick_count = machine_.get_miss_tick_count() - earlier_miss_tick_count;
-    policy_.note_execution({tick_count - miss_tick_count, step_count}, miss_tick_count,
-                           machine_.get_segments_hash());
+    policy_.record_execution({tick_count - miss_tick_count, step_count}, miss_tick_count,
+                             machine_.get_segments_hash());
     result.summary.is_reused = counters_[runtime_api::kHitCount] != hit_count;
   }
 

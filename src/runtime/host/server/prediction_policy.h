@@ -24,7 +24,7 @@ class PredictionPolicy {
 
   bool is_enabled() const { return has_credit_ && has_repetitions_; }
 
-  void note_prediction(Cost cost, bool is_confirmed) {
+  void record_prediction(Cost cost, bool is_confirmed) {
     credit_tick_count_ -= static_cast<double>(cost.tick_count);
     if (!is_confirmed) return;
     credit_tick_count_ += kAvoidedExecutionShare * execution_.estimate_ticks(cost.step_count);
@@ -33,7 +33,7 @@ class PredictionPolicy {
   }
 
   // `cost` excludes the misses. `segments_hash` is of the multiset of the schedule's segments.
-  void note_execution(Cost cost, uint64_t miss_tick_count, uint64_t segments_hash) {
+  void record_execution(Cost cost, uint64_t miss_tick_count, uint64_t segments_hash) {
     const auto tick_count = static_cast<double>(cost.tick_count);
     execution_.add_cost(cost);
     credit_tick_count_ += kTrialShare * (tick_count + static_cast<double>(miss_tick_count));

@@ -26,8 +26,8 @@ constexpr uint64_t kMaxFailuresPerSuccess = 8;
 
 }  // namespace
 
-void SubtreeSizeMonitor::note_schedule(const Prefix& prefix, uint64_t miss_tick_count,
-                                       uint64_t eviction_count) {
+void SubtreeSizeMonitor::record_schedule(const Prefix& prefix, uint64_t miss_tick_count,
+                                         uint64_t eviction_count) {
   if (prefix.size() >= 2 &&
       !std::ranges::equal(std::span(prefix).first(prefix.size() - 1), parent_)) {
     parent_.assign(prefix.begin(), prefix.end() - 1);

@@ -22,7 +22,7 @@ namespace heddle::runtime {
 class SubtreeSizeMonitor {
  public:
   // Call after each schedule that has run. `miss_tick_count` is the cost of all misses so far.
-  void note_schedule(const Prefix& prefix, uint64_t miss_tick_count, uint64_t eviction_count);
+  void record_schedule(const Prefix& prefix, uint64_t miss_tick_count, uint64_t eviction_count);
   // An eviction drops half of the cache, so one interval between two of them survives.
   bool exceeds_cache() const {
     return interval_tick_count_ != 0 && max_tick_count_ >= interval_tick_count_;

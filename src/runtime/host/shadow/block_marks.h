@@ -68,7 +68,7 @@ struct BlockMarks {
     offsets += sizeof(Bytes);
   }
   if (!is_zero(std::bit_cast<Vector16>(old_marks & kCheckedAccess))) {
-    note_replaced_access(page, marks.head.added);
+    record_replaced_access(page, marks.head.added);
   }
   return true;
 }

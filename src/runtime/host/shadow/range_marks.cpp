@@ -15,7 +15,7 @@ void add_line_marks(uint64_t page, uint64_t lines, uint8_t marks) {
   const Line old_marks = Line::load(line_marks);
   if (((get_marked_bytes<kCheckedRead>(old_marks) | get_marked_bytes<kCheckedWrite>(old_marks)) &
        lines) != 0) {
-    note_replaced_access(page, marks);
+    record_replaced_access(page, marks);
   }
   const MarkUpdate<Vector32> update(get_added_marks(marks));
   old_marks.blend({update.apply_to(old_marks.low), update.apply_to(old_marks.high)}, lines)

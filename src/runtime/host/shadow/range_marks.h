@@ -69,7 +69,7 @@ inline bool touch_page(uint64_t page, uint8_t marks) {
 }
 
 // Notes a checked access that an allocation or a red zone replaces.
-inline void note_replaced_access(uint64_t page, uint8_t marks) {
+inline void record_replaced_access(uint64_t page, uint8_t marks) {
   if ((marks & kAllocated) != 0) page_tracker->statuses[page].has_use_after_free = true;
 }
 
@@ -81,7 +81,7 @@ constexpr uint8_t get_added_marks(uint8_t marks) {
 [[gnu::always_inline]] inline void mark_shadow_range(AddressRange range, uint8_t marks) {
   if (is_heap_event(marks)) expand_line_marks(range);
   if (mark_bytes(range, get_added_marks(marks))) {
-    note_replaced_access(range.begin / kPageSize, marks);
+    record_replaced_access(range.begin / kPageSize, marks);
   }
 }
 

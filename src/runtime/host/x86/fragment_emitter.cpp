@@ -289,7 +289,7 @@ class FragmentEmitter {
   void emit_copy(const GuestOperation& operation) {
     const Instruction& instruction = operation.instruction;
     const uint32_t length = instruction.next - instruction.address;
-    note_instruction_copy(instruction.address, main_.get_address());
+    record_instruction_copy(instruction.address, main_.get_address());
     if (instruction.relative_address == 0) return main_.emit_copy(instruction.address, length);
     if (instruction.value_operation == ValueOperation::kLoadAddress) {
       return main_.emit_move_immediate(instruction.destination, instruction.relative_address);

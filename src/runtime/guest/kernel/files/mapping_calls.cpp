@@ -345,7 +345,7 @@ int64_t unmap_memory(uint64_t address, uint64_t size) {
   const int64_t result = run_range_call(SYS_munmap, address, size, 0, unmap_file);
   // The call happens before the next mapping of its addresses, so the other order needs a schedule.
   if (result == kNotModelled && __libc_single_threaded == 0) begin_step(nullptr);
-  note_unmapped_pages({address, address + align_up(size, kPageSize)});
+  record_unmapped_pages({address, address + align_up(size, kPageSize)});
   return result;
 }
 

@@ -158,7 +158,7 @@ int execute_file(const char* path_pointer, char* const* argument_array,
   const uint64_t stack_pointer = build_initial_stack(arguments, environment, total_size);
   reset_kernel_state();
   unmark_live_frames();
-  note_hidden_change();
+  record_hidden_change();
   // Only the first process has a leak check, which would find the blocks from before.
   guest_process.has_checked_leaks = true;
   guest_process.has_forked = true;

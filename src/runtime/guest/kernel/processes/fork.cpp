@@ -78,7 +78,7 @@ void create_kernel_state(ProcessId child) {
 int64_t fork_process(int* id_in_parent, int* id_in_child) {
   begin_fork_step();
   get_kernel_thread().has_fork_step = false;
-  note_hidden_change();
+  record_hidden_change();
   const auto child = static_cast<ProcessId>(
       heddle_call_host({.operation = OperationKind::kThreadCreate, .is_silent = true}, 0,
                        static_cast<Word>(ThreadRole::kProcess), 0));

@@ -73,7 +73,7 @@ void end_current_process(int wait_status) {
   KernelProcess& state = get_kernel_process();
   state.state = KernelProcess::State::kZombie;
   state.wait_status = wait_status;
-  note_hidden_change();
+  record_hidden_change();
   call_service(Service::kEndProcess, nullptr, process);
   for_each_process_thread(process, release_thread_files);
   delete_timers(process);
@@ -95,7 +95,7 @@ void kill_process(ProcessId process, int wait_status) {
   state.wait_status = wait_status;
   for_each_process_thread(process,
                           [](ThreadId thread) { get_kernel_thread(thread).is_waiting = false; });
-  note_hidden_change();
+  record_hidden_change();
   state.exit_thread =
       call_service(Service::kStopProcess, nullptr, process, kSignalExitCode + wait_status);
 }

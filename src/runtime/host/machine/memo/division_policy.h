@@ -23,13 +23,13 @@ class DivisionPolicy {
 
   bool divides_segments() const { return is_dividing_; }
 
-  void note_segment(Segment segment) {
+  void record_segment(Segment segment) {
     if (ignores_measured_division_costs) {
       segment.miss_tick_count = static_cast<uint64_t>(
           kTypicalTicksPerAccess * (segment.part_count > 1 ? kPartCostRatio : 1) *
           static_cast<double>(segment.missed_access_count));
     }
-    if (is_dividing_) return note_divided_segment(segment);
+    if (is_dividing_) return record_divided_segment(segment);
     if (segment.missed_access_count == 0) return;
     whole_access_count_ += std::max(segment.missed_access_count, kMinMissAccessCount);
     if (whole_access_count_ < trial_access_count_) return;
@@ -48,7 +48,7 @@ class DivisionPolicy {
   static constexpr uint64_t kMinMissAccessCount = 1 << 19;  // What a shorter miss counts as.
   static constexpr uint64_t kBackoffFactor = 12;
 
-  void note_divided_segment(const Segment& segment) {
+  void record_divided_segment(const Segment& segment) {
     credit_ -= kTicksPerHit * static_cast<double>(segment.part_count - 1);
     if (segment.part_count > 1 && segment.missed_access_count != 0) {
       const auto tick_count = static_cast<double>(segment.miss_tick_count);

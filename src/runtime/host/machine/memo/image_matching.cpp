@@ -42,7 +42,7 @@ size_t count_covering_writers(const RegionImage& image, uint64_t page,
 
 }  // namespace
 
-void VersionedMemory::note_matching_image(const RegionImage& image) {
+void VersionedMemory::record_matching_image(const RegionImage& image) {
   RegionImage::Match& match = image.get_last_match();
   match.version = regions_[image.get_region()].version;
   match.pages = image.get_pages() & ~find_directly_written_pages(image);
@@ -63,7 +63,7 @@ bool VersionedMemory::compare_image(const RegionImage& image) {
     return pages == 0;
   };
   if (!compare_pages(image.get_pages() & ~versioned_pages)) return false;
-  if (is_cheap) note_matching_image(image);
+  if (is_cheap) record_matching_image(image);
 
   RegionImage::Match& match = image.get_last_match();
   uint64_t unknown_pages = versioned_pages & ~(match.version == region.version ? match.pages : 0);
@@ -86,7 +86,7 @@ bool VersionedMemory::compare_image(const RegionImage& image) {
   }
   if (!compare_pages(unknown_pages)) return false;
 
-  if (unknown_pages != 0) note_last_writers(image, versioned_pages);
+  if (unknown_pages != 0) record_last_writers(image, versioned_pages);
   if (filtered_pages != 0) matching_pages_[filtered_key] |= filtered_pages;
   match.version = region.version;
   match.pages = matching_pages_[version_key] |= versioned_pages;
@@ -148,7 +148,7 @@ std::span<const RegionImage*> VersionedMemory::list_last_writers(
 }
 
 // `pages` of `image` match, and have no direct write.
-void VersionedMemory::note_last_writers(const RegionImage& image, uint64_t pages) {
+void VersionedMemory::record_last_writers(const RegionImage& image, uint64_t pages) {
   WriterBuffer buffer;
   const std::span writers = list_last_writers(image, buffer);
   size_t writer_count = 0;

@@ -93,7 +93,7 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
   counters_[kPartCount] += is_later_part ? 1 : 0;
   ++segment_.part_count;
   if (service != Service::kEndPart) {
-    segment_.site->division.note_segment(
+    segment_.site->division.record_segment(
         {segment_.part_count, segment_.access_count,
          counters_[kMissAccessCount] - segment_.initial_miss_access_count,
          get_miss_tick_count() - segment_.initial_miss_tick_count});
@@ -153,7 +153,7 @@ const SegmentResult& MemoizingMachine::run_part(const SegmentKey& key) {
 }
 
 inline const SegmentResult& MemoizingMachine::follow_entry(SegmentEntry& entry) {
-  cache_.note_hit(entry);
+  cache_.record_hit(entry);
   const SegmentResult& result =
       watched_accesses_->has_watched_access(entry) ? add_watched_accesses(entry) : entry.result;
   is_segment_verified_ = follower_->add_followed_segment(entry);
@@ -167,7 +167,7 @@ const SegmentResult& MemoizingMachine::apply_entry(const SegmentEntry& entry,
   const bool needs_old_memory =
       is_watched || is_fault(result->request) || process_pages_.is_tracking();
   if (position && needs_old_memory) memory_.roll_back(*position);
-  if (process_pages_.is_tracking()) process_pages_.note_writes(entry);
+  if (process_pages_.is_tracking()) process_pages_.record_writes(entry);
   if (is_fault(result->request)) {
     follower_->end_tape();
     is_in_segment_ = true;
@@ -305,7 +305,7 @@ inline bool MemoizingMachine::read_part(WordPart part, uint64_t& value) {
 bool MemoizingMachine::write_parts(const WordWrite& write) {
   if (!has_snapshot_) return native_machine_.write_word(write);
   return for_each_word_part(write.address, write.size, [&](WordPart part, uint64_t shift) {
-    if (process_pages_.is_tracking()) process_pages_.note_write(part.address);
+    if (process_pages_.is_tracking()) process_pages_.record_write(part.address);
     return permits_access(memory_.get_protections().get_value(part.address / kPageSize), true) &&
            follower_->write_word(part, static_cast<uint64_t>(write.value >> shift));
   });
@@ -325,17 +325,17 @@ void MemoizingMachine::mark_query_input(AddressRange range) const {
   if (is_in_segment_ && fusion_plan_ != nullptr) mark_range(range, kTouched | kInput);
 }
 
-void MemoizingMachine::note_query_input(AddressRange range) {
+void MemoizingMachine::record_query_input(AddressRange range) {
   mark_query_input(range);
   if (is_taping()) follower_->add_query_input({TapeEvent::kInputRange, range.begin, range.end});
 }
 
-void MemoizingMachine::note_hashed_input(AddressRange range) {
+void MemoizingMachine::record_hashed_input(AddressRange range) {
   mark_query_input(range);
   if (is_taping()) follower_->add_query_input({TapeEvent::kHashedRange, range.begin, range.end});
 }
 
-void MemoizingMachine::note_return_addresses(std::span<const uint64_t> stack_pointers) {
+void MemoizingMachine::record_return_addresses(std::span<const uint64_t> stack_pointers) {
   if (!is_taping()) {
     for (const uint64_t end : stack_pointers) mark_query_input({end - sizeof end, end});
     return;

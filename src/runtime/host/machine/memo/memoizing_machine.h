@@ -64,10 +64,10 @@ class MemoizingMachine final : public Machine {
   void prepare_thread(ThreadId thread) override { native_machine_.prepare_thread(thread); }
   SwitchableMemory& get_switchable_memory() override;
   bool has_forked() const { return process_pages_.has_forked(); }
-  void note_query_input(AddressRange range) override;
-  void note_return_addresses(std::span<const uint64_t> stack_pointers) override;
+  void record_query_input(AddressRange range) override;
+  void record_return_addresses(std::span<const uint64_t> stack_pointers) override;
   bool verify_host_access(const PageAccess& access) override;
-  void note_hashed_input(AddressRange range) override;
+  void record_hashed_input(AddressRange range) override;
   bool begin_query(uint64_t query_hash, uint64_t& result) override;
   void end_query(uint64_t result) override;
   // Of the query that has just ended, which was not within a segment.

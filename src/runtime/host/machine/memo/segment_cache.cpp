@@ -18,11 +18,11 @@ SegmentEntry* SegmentCache::find_entry(const SegmentKey& key, VersionedMemory& m
     if (!entry->is_applicable(key, memory)) return nullptr;
   }
   ++entry->usage.hit_count;
-  note_use(*entry);
+  record_use(*entry);
   return entry;
 }
 
-void SegmentCache::note_use(SegmentEntry& entry) {
+void SegmentCache::record_use(SegmentEntry& entry) {
   entry.usage.last_use = ++use_count_;
   // A hit mostly waits for memory, so the next two entries are fetched during this step.
   if (const SegmentEntry* successor = entry.links.successor) {
@@ -51,7 +51,7 @@ SegmentEntry& SegmentCache::add_entry(std::unique_ptr<SegmentEntry> new_entry) {
   SegmentEntry* entry = entries_.emplace_back(std::move(new_entry)).get();
   entry->usage.serial_number = is_cached_.size();
   is_cached_.push_back(true);
-  note_use(*entry);
+  record_use(*entry);
   uint64_t path_hash = last_path_hash_;
   Node& node = nodes_[path_hash];
   if (SegmentEntry* sibling = node.entry) {

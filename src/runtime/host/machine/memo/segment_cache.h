@@ -18,7 +18,7 @@ class SegmentCache {
   // Returns null if no entry applies.
   SegmentEntry* find_entry(const SegmentKey& key, VersionedMemory& memory);
   // For a hit that needed no call of find_entry.
-  void note_hit(SegmentEntry& entry) {
+  void record_hit(SegmentEntry& entry) {
     ++entry.usage.hit_count;
     entry.usage.last_use = ++use_count_;
     last_entry_ = &entry;
@@ -41,7 +41,7 @@ class SegmentCache {
   };
 
   SegmentEntry* find_leaf(const SegmentKey& key, VersionedMemory& memory);
-  void note_use(SegmentEntry& entry);
+  void record_use(SegmentEntry& entry);
   void insert_entry(uint64_t path_hash, SegmentEntry* entry);
 
   tsl::robin_map<uint64_t, Node> nodes_;

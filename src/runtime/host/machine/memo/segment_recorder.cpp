@@ -58,7 +58,7 @@ void SegmentRecorder::record_region(std::span<const PageEffect> effects, uint64_
     }
   }
   if (auto image = record_bytes(effects, &PageEffect::input, max_line_count, input_lines_)) {
-    memory_.note_matching_image(*entry.inputs.regions.emplace_back(std::move(image)));
+    memory_.record_matching_image(*entry.inputs.regions.emplace_back(std::move(image)));
   }
   auto end_commit = &VersionedMemory::commit_lines;
   if (is_reverted) {

@@ -53,7 +53,7 @@ class VersionedMemory {
   }
 
   // Saves the first comparison of an image that was just read from memory.
-  void note_matching_image(const RegionImage& image);
+  void record_matching_image(const RegionImage& image);
 
   // For these three, the pages must be writable.
   void write_line(uint64_t address, const Line& bytes, uint64_t mask) {
@@ -235,7 +235,7 @@ class VersionedMemory {
   ContentHash hash_overlapping_images(const RegionImage& image, uint64_t pages);
   std::span<const RegionImage*> list_last_writers(const RegionImage& image,
                                                   std::span<const RegionImage*> buffer);
-  void note_last_writers(const RegionImage& image, uint64_t pages);
+  void record_last_writers(const RegionImage& image, uint64_t pages);
   bool compare_page(const RegionImage& image, uint64_t page);
 
   // In page_update.cpp. These use no vector register.

@@ -26,14 +26,14 @@ class VersionedProcessPages final : public SwitchableMemory {
   bool is_tracking() const { return has_forked() && observer_->is_tracking(); }
 
   // These two require is_tracking, and must precede the writes.
-  void note_write(uint64_t address) {
-    observer_->note_write(address / kPageSize, get_line_bit(address));
+  void record_write(uint64_t address) {
+    observer_->record_write(address / kPageSize, get_line_bit(address));
   }
-  void note_writes(const SegmentEntry& entry) {
+  void record_writes(const SegmentEntry& entry) {
     entry.outputs.for_each_page(
-        [&](uint64_t page, uint64_t lines) { observer_->note_write(page, lines); });
+        [&](uint64_t page, uint64_t lines) { observer_->record_write(page, lines); });
     // As in rerun_native_code.
-    if (is_fault(entry.result.request)) note_write(entry.result.context.rsp - sizeof(uint64_t));
+    if (is_fault(entry.result.request)) record_write(entry.result.context.rsp - sizeof(uint64_t));
   }
 
   RealRanges list_real_ranges() override {

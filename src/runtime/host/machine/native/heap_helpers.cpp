@@ -104,7 +104,7 @@ bool is_first_block_of_region(uint64_t block) {
 
 // Returns the result of heddle_mark_new_block.
 uint64_t count_allocation(BlockDescriptor descriptor, uint32_t site) {
-  note_allocator_call(false);
+  record_allocator_call(false);
   HeapActivity& activity = get_control_block().heap_activity;
   if (activity.allocated_classes == 0) {
     site_counter.start_segment();
@@ -192,7 +192,7 @@ uint64_t heddle_on_mark_reused_block(uint64_t pointer, BlockDescriptor descripto
 }
 
 uint64_t heddle_on_mark_freed_block(uint64_t pointer, BlockDescriptor descriptor, uint64_t block) {
-  note_allocator_call(true);
+  record_allocator_call(true);
   // A divided segment has lost the marks of its earlier parts.
   const bool is_new =
       !is_segment_divisible() && ((get_marks(pointer) & kAllocated) != 0 ||

@@ -99,7 +99,7 @@ void NativeMachine::handle_system_call() {
     result.refusal = "unmapping more than 8 TiB of pages that have several mappings";
   }
   if (result.refusal == nullptr && result.value >= 0)
-    process_pages_.get_mappings().note_system_call(call, result.value);
+    process_pages_.get_mappings().record_system_call(call, result.value);
   if (result.snapshot_obstacle != nullptr) snapshot_obstacle_ = result.snapshot_obstacle;
   can_fork_ &= !result.prevents_fork;
   set_system_call_result(call, result.value, result_);

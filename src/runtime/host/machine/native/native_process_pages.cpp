@@ -29,7 +29,7 @@ bool NativeProcessPages::resolve_fault(uint64_t address) {
   const int flags = self != nullptr ? self->get_flags(address) : 0;
   const uint64_t page = address / kPageSize;
   if ((flags & PROT_WRITE) == 0 || !self->written_pages_.insert(page).second) return false;
-  self->observer_->note_write(page, kAllBits);
+  self->observer_->record_write(page, kAllBits);
   set_real_protection({page * kPageSize, (page + 1) * kPageSize}, flags);
   return true;
 }
@@ -89,7 +89,7 @@ void NativeProcessPages::end_tracking() {
     set_real_protection(range, value - 1);
   for (const auto& [range, value] : changed_flags_[0].get_entries()) {
     set_real_protection(range, value - 1);
-    mappings_.note_system_call(
+    mappings_.record_system_call(
         {SYS_mprotect, {range.begin, range.size(), static_cast<uint64_t>(value - 1)}}, 0);
   }
   initial_flags_ = {};

@@ -89,7 +89,7 @@ void RealMappings::find_loaded_objects() {
   loaded_objects = new std::vector(list_loaded_objects());
 }
 
-void RealMappings::note_system_call(const SystemCall& call, uint64_t result) {
+void RealMappings::record_system_call(const SystemCall& call, uint64_t result) {
   constexpr std::array<uint64_t, 5> kNumbers{SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect,
                                              SYS_brk};
   if (std::ranges::count(kNumbers, call.number) != 0) logged_calls_.emplace_back(call, result);

@@ -16,7 +16,7 @@ class RealMappings {
   static RangeList list_variable_ranges();
 
   // `call` has succeeded with `result`.
-  void note_system_call(const SystemCall& call, uint64_t result);
+  void record_system_call(const SystemCall& call, uint64_t result);
 
   // `protections` are those of the kernel model.
   RealRanges list_ranges(const PageProtections& protections);

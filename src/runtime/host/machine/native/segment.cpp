@@ -82,7 +82,7 @@ void run_guest_code(ThreadId thread, Word reply, uint64_t code) {
       (block.parts.continues_computation || has_run_long_without_allocator())) {
     block.request.value |= kContinuedComputationFlag;
   }
-  note_segment_end();
+  record_segment_end();
   // libc's functions need a thread descriptor, and a rollback may erase any but main's.
   if (thread != 0) asm volatile("wrfsbase %0" : : "r"(guest_configuration.main_thread));
 }

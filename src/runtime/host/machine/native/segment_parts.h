@@ -52,7 +52,7 @@ inline bool extend_searching_part() {
 // A call of the allocator after a long computation ends the part. The next computation is then
 // divided at the same points, however long this one was. So does the first allocation after a
 // container's destruction, so that the next container does not depend on that one.
-inline void note_allocator_call(bool is_free) {
+inline void record_allocator_call(bool is_free) {
   SegmentPartState& parts = get_control_block().parts;
   const bool follows_destruction =
       !is_free && parts.consecutive_free_count >= kManyFreeCount && parts.is_divisible;

@@ -203,7 +203,7 @@ void replace_machine_dependent_instructions() {
   }
 }
 
-void note_instruction_copy(uint64_t address, uint64_t copy_address) {
+void record_instruction_copy(uint64_t address, uint64_t copy_address) {
   if (replaced_instructions == nullptr) return;
   const auto entry = replaced_instructions->find(address);
   if (entry != replaced_instructions->end()) (*replaced_instructions)[copy_address] = entry->second;

@@ -12,7 +12,7 @@ namespace heddle::runtime {
 void replace_machine_dependent_instructions();
 
 // The translator has copied the instruction at `address` to `copy_address`.
-void note_instruction_copy(uint64_t address, uint64_t copy_address);
+void record_instruction_copy(uint64_t address, uint64_t copy_address);
 
 // `registers` are those of a SIGILL. Returns false if it is not at a replaced instruction.
 bool emulate_replaced_instruction(uint64_t* registers);

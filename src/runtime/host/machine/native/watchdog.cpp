@@ -95,7 +95,7 @@ void reset_watchdog() {
   has_found_cycle = false;
 }
 
-void note_segment_end() {
+void record_segment_end() {
   if (final_probe_length != 0) exit_process(kNoCycleExitCode);
   const ScheduleSettings& settings = guest_configuration.settings;
   const uint64_t max_access_count = std::min<uint64_t>(settings.max_step_accesses, INT64_MAX);

@@ -12,7 +12,7 @@ namespace heddle::runtime {
 void start_watchdog(uint64_t cache_budget_bytes = 0);
 // Called when a segment starts.
 void reset_watchdog();
-void note_segment_end();
+void record_segment_end();
 // A mask of the runtime_api::Limit values that a segment of this process has approached.
 uint8_t list_approached_segment_limits();
 // Called when a segment reaches max_step_accesses. Finds out in a child process whether its state

@@ -1,5 +1,5 @@
 // The answers that the machine has given to the scheduler, by a hash of what led to each call. They
-// are only guesses until a Certificate confirms the whole schedule.
+// are only guesses until a Witness confirms the whole schedule.
 #pragma once
 
 #include <tsl/robin_map.h>

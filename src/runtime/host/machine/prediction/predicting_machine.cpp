@@ -1,4 +1,4 @@
-// The calls of the scheduler. certificates.cpp has the end of a schedule.
+// The calls of the scheduler. witnesses.cpp has the end of a schedule.
 
 #include "runtime/host/machine/prediction/predicting_machine.h"
 
@@ -52,7 +52,7 @@ void PredictingMachine::continue_from_checkpoint(bool is_predicted) {
 
 void PredictingMachine::forget_schedules() {
   real_machine_.for_each_entry([](SegmentEntry& entry) { entry.outline.reset(); });
-  certificates_ = decltype(certificates_)();
+  witnesses_ = decltype(witnesses_)();
   last_outlines_ = {};
   step_log_.forget_saved_steps();
   words_.clear();
@@ -78,7 +78,7 @@ void PredictingMachine::begin_step(ThreadId thread) {
 
 // The race filter depends on which fenced write a stale read observes. The deviation's index does
 // not identify the store, since the candidates depend on the order of independent steps.
-void PredictingMachine::note_skipped_stores(uint32_t store_count) {
+void PredictingMachine::record_skipped_stores(uint32_t store_count) {
   if (is_recording_) get_state().calls.add_word(kSkippedStoresTag | store_count);
 }
 
@@ -150,7 +150,7 @@ const SegmentResult& PredictingMachine::run_segment(ThreadId thread, const Conte
   return is_predicted_ ? predict_segment(state) : execute_segment(state, context, reply);
 }
 
-// For a certificate, fused steps are one step with one segment.
+// For a witness, fused steps are one step with one segment.
 const SegmentResult& PredictingMachine::run_fused_steps(ThreadId thread, const Context& context,
                                                         const FusionPlan& plan) {
   begin_step(thread);
@@ -358,7 +358,7 @@ bool PredictingMachine::write_word(const WordWrite& write) {
   return true;
 }
 
-void PredictingMachine::note_checked_access(const PageAccess& access) {
+void PredictingMachine::record_checked_access(const PageAccess& access) {
   if (!is_active()) return;
   ThreadState& state = get_state();
   add_clock(state);
@@ -372,7 +372,7 @@ void PredictingMachine::note_checked_access(const PageAccess& access) {
   log_stack_access(access.get_bounds(), access.kind);
 }
 
-void PredictingMachine::note_checked_word(WordAccess access) {
+void PredictingMachine::record_checked_word(WordAccess access) {
   if (!is_active()) return;
   ThreadState& state = get_state();
   add_clock(state);

@@ -2,8 +2,8 @@
 // and without the race filter. docs/contributors/executors.md has the argument that this is exact.
 //
 // Each thread has a hash of its calls so far, with their arguments, answers and vector clocks. An
-// executed schedule stores each answer under that hash, and ends with a Certificate. A predicted
-// schedule looks the answers up. Its result counts only if it ends with the hashes of a Certificate
+// executed schedule stores each answer under that hash, and ends with a Witness. A predicted
+// schedule looks the answers up. Its result counts only if it ends with the hashes of a Witness
 // and keeps that schedule's order of conflicting calls.
 #pragma once
 
@@ -24,7 +24,7 @@ class PredictingMachine final : public Machine {
   // passes the calls on.
   void set_recording(bool is_recording) { is_recording_ = is_recording; }
   void forget_schedules();
-  void note_eviction(const SegmentEntry& entry) {
+  void record_eviction(const SegmentEntry& entry) {
     if (entry.outline != nullptr) list_accessed_parts(*entry.outline, arena_);
   }
   bool is_recording() const { return is_recording_; }
@@ -39,12 +39,12 @@ class PredictingMachine final : public Machine {
 
   // Call one of these two at the end of a schedule. The first requires that the schedule was
   // executed, and that the race filter suspects only watched granules.
-  void certify_schedule();
+  void record_witness();
   bool is_prediction_confirmed();
   bool has_prediction_failed() const { return is_predicted_ && schedule_.is_unpredictable != 0; }
 
   void begin_step(ThreadId thread) override;
-  void note_skipped_stores(uint32_t store_count) override;
+  void record_skipped_stores(uint32_t store_count) override;
   const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) override;
   const SegmentResult& run_fused_steps(ThreadId thread, const Context& context,
                                        const FusionPlan& plan) override;
@@ -60,12 +60,12 @@ class PredictingMachine final : public Machine {
   SwitchableMemory& get_switchable_memory() override {
     return real_machine_.get_switchable_memory();
   }
-  void note_query_input(AddressRange range) override { real_machine_.note_query_input(range); }
-  void note_return_addresses(std::span<const uint64_t> stack_pointers) override {
-    real_machine_.note_return_addresses(stack_pointers);
+  void record_query_input(AddressRange range) override { real_machine_.record_query_input(range); }
+  void record_return_addresses(std::span<const uint64_t> stack_pointers) override {
+    real_machine_.record_return_addresses(stack_pointers);
   }
-  void note_checked_access(const PageAccess& access) override;
-  void note_checked_word(WordAccess access) override;
+  void record_checked_access(const PageAccess& access) override;
+  void record_checked_word(WordAccess access) override;
   bool verify_host_access(const PageAccess& access) override {
     return real_machine_.verify_host_access(access);
   }
@@ -105,11 +105,11 @@ class PredictingMachine final : public Machine {
     ThreadId thread_count;
     uint64_t step_count;
     uint64_t segment_count;  // The valid elements of segments_.
-    // An executed schedule gets no certificate, and a prediction has failed.
+    // An executed schedule gets no witness, and a prediction has failed.
     uint64_t is_unpredictable;
   };
 
-  struct Certificate {
+  struct Witness {
     struct ProbedWrite {
       ThreadStep step;
       uint64_t hash;  // From TrackedWrite::hash_in_call.
@@ -118,10 +118,12 @@ class PredictingMachine final : public Machine {
     ContentHash key;
     const StepLog::Part* steps;
     std::span<const ProbedWrite> probed_writes;
-    const Certificate* next;
+    const Witness* next;
   };
 
-  void note_hashed_input(AddressRange range) override { real_machine_.note_hashed_input(range); }
+  void record_hashed_input(AddressRange range) override {
+    real_machine_.record_hashed_input(range);
+  }
   bool begin_query(uint64_t query_hash, uint64_t& result) override;
   void end_query(uint64_t result) override;
   void store_query(uint64_t result);
@@ -149,8 +151,8 @@ class PredictingMachine final : public Machine {
   SegmentOutline& get_outline(SegmentEntry& entry, const SegmentResult& result);
   Answer& store_answer(ThreadState& state, SegmentOutline& outline);
   void list_tracked_writes(ExecutedSegment& segment);
-  ContentHash compute_certificate_key() const;
-  bool matches_certificate(const Certificate& certificate);
+  ContentHash compute_witness_key() const;
+  bool matches_witness(const Witness& witness);
 
   MemoizingMachine& real_machine_;
   UndoLog& undo_log_;
@@ -172,7 +174,7 @@ class PredictingMachine final : public Machine {
   TrackedWords words_{real_machine_, undo_log_, arena_};
   StepLog step_log_{undo_log_};  // Of the executed steps.
   ConflictFinder conflicts_{arena_};
-  tsl::robin_map<uint64_t, const Certificate*> certificates_;
+  tsl::robin_map<uint64_t, const Witness*> witnesses_;
 };
 
 }  // namespace heddle::runtime

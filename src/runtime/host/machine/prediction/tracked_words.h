@@ -3,7 +3,7 @@
 //
 // Equivalent schedules probe the same words, but at different points. So the value is tracked: it
 // is that of real memory at the start of the prediction, overwritten by the host's writes and by
-// those that the segments made in an earlier schedule. A Certificate confirms the latter.
+// those that the segments made in an earlier schedule. A Witness confirms the latter.
 #pragma once
 
 #include <tsl/robin_map.h>

@@ -1,4 +1,4 @@
-#include "cluster/coordinator/housekeeper.h"
+#include "cluster/coordinator/maintenance_tasks.h"
 
 #include <algorithm>
 #include <cstdlib>
@@ -23,8 +23,8 @@ constexpr size_t kMaxRetainedRunCount = 5'000;  // Bounds the size of the catalo
 
 }  // namespace
 
-Housekeeper::Housekeeper(LedgerClient& ledger, Catalog& catalog, const Membership& membership,
-                         RetentionPolicy retention)
+MaintenanceTasks::MaintenanceTasks(LedgerClient& ledger, Catalog& catalog,
+                                   const Membership& membership, RetentionPolicy retention)
     : ledger_(ledger),
       catalog_(catalog),
       membership_(membership),
@@ -40,7 +40,7 @@ Housekeeper::Housekeeper(LedgerClient& ledger, Catalog& catalog, const Membershi
   rewrite_copied_values_periodically();
 }
 
-void Housekeeper::rewrite_copied_values_periodically() {
+void MaintenanceTasks::rewrite_copied_values_periodically() {
   const auto schedule_next = [this](const Result<>& result) {
     scope_.post_task(result.is_ok() ? kRewriteIntervalMs : kRewriteRetryDelayMs,
                      [this] { rewrite_copied_values_periodically(); });
@@ -49,13 +49,13 @@ void Housekeeper::rewrite_copied_values_periodically() {
   catalog_.rewrite_copied_values(scope_.bind_callback(schedule_next));
 }
 
-void Housekeeper::record_upload(const std::string& run_id) {
+void MaintenanceTasks::record_upload(const std::string& run_id) {
   if (!catalog_.is_loaded() || catalog_.find_run(run_id) != nullptr) {
     upload_times_ms_[run_id] = scope_.get_time_ms();
   }
 }
 
-void Housekeeper::start_next_audit() {
+void MaintenanceTasks::start_next_audit() {
   scope_.post_task(kAuditIntervalMs, [this] { start_next_audit(); });
   std::erase_if(upload_times_ms_, [&](const auto& entry) {
     return scope_.get_time_ms() - entry.second > kUploadMemoryMs;
@@ -76,13 +76,13 @@ void Housekeeper::start_next_audit() {
   }
 }
 
-void Housekeeper::load_and_audit_run(const RunInfo& run, const Callback<>& on_done) {
+void MaintenanceTasks::load_and_audit_run(const RunInfo& run, const Callback<>& on_done) {
   audit_loader_.emplace(ledger_).load_programs(
       run, chain_callback<RunInfo>(
                on_done, [this, on_done](const RunInfo& loaded) { audit_run(loaded, on_done); }));
 }
 
-void Housekeeper::audit_run(const RunInfo& run, const Callback<>& on_done) {
+void MaintenanceTasks::audit_run(const RunInfo& run, const Callback<>& on_done) {
   const auto on_result = [this, run_id = run.run_id, on_done](const RunResult& result) {
     uint64_t chunk_count = 0;
     uint64_t divergence_count = 0;
@@ -112,7 +112,7 @@ void Housekeeper::audit_run(const RunInfo& run, const Callback<>& on_done) {
       }));
 }
 
-void Housekeeper::free_deleted_run(const std::string& run_id, const EventLoop::Task& on_done) {
+void MaintenanceTasks::free_deleted_run(const std::string& run_id, const EventLoop::Task& on_done) {
   if (!catalog_.is_revoked(run_id)) return on_done();
   log_info("deleting a run", {{"run", run_id}});
   ledger_.delete_run(run_id, [on_done](const Result<>&) { on_done(); });
@@ -120,7 +120,7 @@ void Housekeeper::free_deleted_run(const std::string& run_id, const EventLoop::T
 
 // If this update is delayed until the run has been resumed and sealed again, the run is no longer
 // expired. The next retention interval retries a failure.
-void Housekeeper::delete_expired_run(const RunInfo& expired_run) {
+void MaintenanceTasks::delete_expired_run(const RunInfo& expired_run) {
   const auto remove = [generation = expired_run.generation](RunInfo& run) {
     if (run.generation != generation) return false;
     run.phase = RunPhase::kDeleting;
@@ -132,7 +132,7 @@ void Housekeeper::delete_expired_run(const RunInfo& expired_run) {
 }
 
 // The report of an upload is lost if its worker or the coordinators crash in time.
-void Housekeeper::find_unreported_uploads(const std::vector<StorageStatus>& storage_nodes) {
+void MaintenanceTasks::find_unreported_uploads(const std::vector<StorageStatus>& storage_nodes) {
   auto previous_counts = std::exchange(late_copy_counts_, {});
   std::map<std::string, std::map<uint32_t, uint64_t>> max_counts;  // By run and group.
   for (const StorageStatus& node : storage_nodes) {
@@ -158,7 +158,7 @@ void Housekeeper::find_unreported_uploads(const std::vector<StorageStatus>& stor
   }
 }
 
-void Housekeeper::apply_retention() {
+void MaintenanceTasks::apply_retention() {
   scope_.post_task(kRetentionIntervalMs, [this] { apply_retention(); });
   if (!membership_.is_leader() || !membership_.is_member()) return;
   const auto on_status = [this](Result<std::vector<StorageStatus>> storage_nodes) {
@@ -177,12 +177,12 @@ void Housekeeper::apply_retention() {
 }
 
 // A forward jump of the wall clock must not delete runs.
-int64_t Housekeeper::get_retention_time_ms() const {
+int64_t MaintenanceTasks::get_retention_time_ms() const {
   return std::min(scope_.get_loop().get_unix_time_ms(),
                   scope_.get_time_ms() + initial_clock_offset_ms_);
 }
 
-std::vector<const RunInfo*> Housekeeper::list_sealed_runs() const {
+std::vector<const RunInfo*> MaintenanceTasks::list_sealed_runs() const {
   std::vector<const RunInfo*> runs;
   for (const auto& [run_id, run] : catalog_.get_runs()) {
     if (run.is_sealed()) runs.push_back(&run);
@@ -192,7 +192,7 @@ std::vector<const RunInfo*> Housekeeper::list_sealed_runs() const {
   return runs;
 }
 
-std::vector<std::string> Housekeeper::list_expired_runs() const {
+std::vector<std::string> MaintenanceTasks::list_expired_runs() const {
   const int64_t unix_time_ms = get_retention_time_ms();
   std::vector<std::string> expired_ids;
   for (size_t newer_count = 0; const RunInfo* run : list_sealed_runs()) {
@@ -204,7 +204,7 @@ std::vector<std::string> Housekeeper::list_expired_runs() const {
   return expired_ids;
 }
 
-bool Housekeeper::exceeds_disk_limit(const StorageStatus& node) const {
+bool MaintenanceTasks::exceeds_disk_limit(const StorageStatus& node) const {
   if (node.group_state != GroupState::kActive) return false;
   uint64_t upload_bytes = 0;  // An upload that may be abandoned must not displace a run.
   for (const auto& [run_id, size_bytes] : node.bytes_by_run) {
@@ -218,7 +218,7 @@ bool Housekeeper::exceeds_disk_limit(const StorageStatus& node) const {
 
 // Runs share blocks, and blocks are compressed, so only a measurement tells what a deletion has
 // freed. Each check therefore deletes at most one run.
-void Housekeeper::enforce_disk_limit() {
+void MaintenanceTasks::enforce_disk_limit() {
   scope_.post_task(kDiskCheckIntervalMs, [this] { enforce_disk_limit(); });
   if (scope_.get_time_ms() >= disk_check_end_time_ms_ || !membership_.is_leader() ||
       !membership_.is_member())
@@ -238,9 +238,9 @@ void Housekeeper::enforce_disk_limit() {
   ledger_.get_storage_status(on_status, {retention_.max_stored_bytes});
 }
 
-bool Housekeeper::record_disk_usage(const std::vector<StorageStatus>& storage_nodes) {
-  const bool is_exceeded =
-      std::ranges::any_of(storage_nodes, std::bind_front(&Housekeeper::exceeds_disk_limit, this));
+bool MaintenanceTasks::record_disk_usage(const std::vector<StorageStatus>& storage_nodes) {
+  const bool is_exceeded = std::ranges::any_of(
+      storage_nodes, std::bind_front(&MaintenanceTasks::exceeds_disk_limit, this));
   if (is_exceeded) disk_check_end_time_ms_ = scope_.get_time_ms() + kRetentionIntervalMs;
   return is_exceeded;
 }

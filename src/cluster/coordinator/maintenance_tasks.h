@@ -9,10 +9,10 @@
 
 namespace heddle {
 
-class Housekeeper {
+class MaintenanceTasks {
  public:
-  Housekeeper(LedgerClient& ledger, Catalog& catalog, const Membership& membership,
-              RetentionPolicy retention);
+  MaintenanceTasks(LedgerClient& ledger, Catalog& catalog, const Membership& membership,
+                   RetentionPolicy retention);
 
   // If the run is sealed, or gets sealed without that chunk, it is audited: a conflicting record
   // opens a new generation.

@@ -1,4 +1,4 @@
-#include "cluster/coordinator/program_survey.h"
+#include "cluster/coordinator/program_snapshot.h"
 
 #include <algorithm>
 
@@ -24,19 +24,19 @@ std::vector<KeyRange> subtract_ranges(const KeyRange& key_space,
   return gaps;
 }
 
-class PassSurveyor {
+class PassSnapshotBuilder {
  public:
-  PassSurveyor(ProgramSurvey& survey, PassId pass, const RoundContext& context)
-      : survey_(survey),
+  PassSnapshotBuilder(ProgramSnapshot& snapshot, PassId pass, const RoundContext& context)
+      : snapshot_(snapshot),
         context_(context),
-        state_(survey.program->passes[pass]),
-        coverage_(survey.program->get_coverage(pass)),
-        partition_keys_(survey.program->get_partition_keys()),
+        state_(snapshot.program->passes[pass]),
+        coverage_(snapshot.program->get_coverage(pass)),
+        partition_keys_(snapshot.program->get_partition_keys()),
         result_{pass} {}
 
-  void survey_pass() {
+  void evaluate_pass() {
     const KeyRange key_space{partition_keys_.front(), partition_keys_.back()};
-    const RangeSet& abandoned = survey_.program->retries.get_abandoned_ranges(result_.pass);
+    const RangeSet& abandoned = snapshot_.program->retries.get_abandoned_ranges(result_.pass);
     add_taken_ranges(coverage_.covered);
     add_taken_ranges(abandoned);
     if (abandoned.empty() ? taken_ranges_.size() == 1 && coverage_.covered.contains(key_space)
@@ -49,7 +49,7 @@ class PassSurveyor {
     add_leases();
 
     const std::vector<KeyRange> gaps = subtract_ranges(key_space, taken_ranges_);
-    survey_.awaits_refresh |= gaps.empty() && taken_ranges_.size() == unleased_range_count;
+    snapshot_.awaits_refresh |= gaps.empty() && taken_ranges_.size() == unleased_range_count;
     for (const KeyRange& gap : gaps) {
       for (const KeyRange& blocked : coverage_.blocked.get_ranges(gap)) add_retries(blocked);
       for (const KeyRange& unblocked : coverage_.blocked.get_gaps(gap)) {
@@ -61,17 +61,19 @@ class PassSurveyor {
     });
     // With longer prefixes, the subtrees that share their orders lie in one subtree of the root.
     const double min_subtree_ms =
-        std::max(kTuning.passes.min_chained_schedule_count * survey_.program->schedule_time_ms,
+        std::max(kTuning.passes.min_chained_schedule_count * snapshot_.program->schedule_time_ms,
                  static_cast<double>(std::max(
                      kTuning.passes.min_chained_subtree_ms,
                      kTuning.passes.min_pieces_per_chained_subtree * context_.min_piece_ms)));
-    result_.uses_chains = result_.pass.max_length == 2 &&
-                          survey_.program->estimate_subtree_time_ms(result_.pass) >= min_subtree_ms;
+    result_.uses_chains =
+        result_.pass.max_length == 2 &&
+        snapshot_.program->estimate_subtree_time_ms(result_.pass) >= min_subtree_ms;
     if (result_.uses_chains && !state_.uses_chains) {
-      log_info("pass uses chains", {{"run", survey_.program->get_assignment().program().run_id()}});
+      log_info("pass uses chains",
+               {{"run", snapshot_.program->get_assignment().program().run_id()}});
     }
     state_.uses_chains = result_.uses_chains;
-    survey_.open_passes.push_back(std::move(result_));
+    snapshot_.open_passes.push_back(std::move(result_));
   }
 
  private:
@@ -86,7 +88,7 @@ class PassSurveyor {
   // when the pass is about to run out of other work.
   void add_leases() {
     int64_t max_remaining_ms = 0;
-    for (const LeaseHandle& handle : survey_.leases) {
+    for (const LeaseHandle& handle : snapshot_.leases) {
       const Lease& lease = *handle.lease;
       if (handle.get_pass() != result_.pass) continue;
       if (handle.is_expired) {
@@ -99,7 +101,7 @@ class PassSurveyor {
       if (lease.report.max_piece_count() > 1) {
         max_remaining_ms = std::max(max_remaining_ms, handle.get_remaining_ms());
       } else if (context_.now_ms - lease.start_time_ms < kTuning.passes.estimate_timeout_ms) {
-        survey_.awaits_estimate |=
+        snapshot_.awaits_estimate |=
             !lease.report.has_estimate() ||
             handle.get_remaining_ms() > 2 * kTuning.pieces.coarse_duration_ms;
       }
@@ -109,12 +111,13 @@ class PassSurveyor {
 
   void add_retries(const KeyRange& range) {
     if (!context_.membership.is_leader()) return;
-    RetryPolicy& retries = survey_.program->retries;
+    RetryPolicy& retries = snapshot_.program->retries;
     for (KeyRange& retry : retries.plan_retries(result_.pass, range, context_.retry_candidates,
-                                                survey_.failing_workers)) {
+                                                snapshot_.failing_workers)) {
       result_.free_ranges.push_back({std::move(retry), 0, true});
     }
-    survey_.awaits_refresh |= !retries.get_abandoned_ranges(result_.pass).get_ranges(range).empty();
+    snapshot_.awaits_refresh |=
+        !retries.get_abandoned_ranges(result_.pass).get_ranges(range).empty();
   }
 
   // Cuts `range` at the partition boundaries and at the first keys of released pieces.
@@ -128,31 +131,31 @@ class PassSurveyor {
         piece.duration_ms = (next++)->second;
       }
       if (next != durations_ms.end()) piece.range.end = std::min(piece.range.end, next->first);
-      survey_.awaits_estimate |= !piece.duration_ms;
+      snapshot_.awaits_estimate |= !piece.duration_ms;
       range.begin = piece.range.end;
       result_.free_ranges.push_back(std::move(piece));
     }
   }
 
-  ProgramSurvey& survey_;
+  ProgramSnapshot& snapshot_;
   const RoundContext& context_;
   PassState& state_;
   const PassCoverage& coverage_;
   const std::vector<Prefix>& partition_keys_;
-  PassSurvey result_;
+  PassSnapshot result_;
   std::vector<std::vector<KeyRange>> range_storage_;
   std::vector<const KeyRange*> taken_ranges_;
   RangeSet deferred_;
 };
 
-void summarize_leases(ProgramSurvey& survey) {
-  ProgramState& program = *survey.program;
+void summarize_leases(ProgramSnapshot& snapshot) {
+  ProgramState& program = *snapshot.program;
   program.busy_slot_count = 0;
   double total_ms = 0;
   double schedules_per_ms = 0;
   bool is_size_known = true;
   std::vector<int64_t> startup_times_ms;
-  for (const PassSurvey& pass : survey.open_passes) {
+  for (const PassSnapshot& pass : snapshot.open_passes) {
     program.busy_slot_count += pass.running_leases.size();
     if (pass.uses_chains) program.discard_lease_estimate();
     for (const FreeRange& free : pass.free_ranges) {
@@ -175,13 +178,13 @@ void summarize_leases(ProgramSurvey& survey) {
     program.startup_ms = *upper_quartile;
   }
   if (program.is_finished) return;
-  program.record_open_passes(survey.open_passes.front().pass, total_ms,
-                             is_size_known && survey.is_last_pass_open());
+  program.record_open_passes(snapshot.open_passes.front().pass, total_ms,
+                             is_size_known && snapshot.is_last_pass_open());
 }
 
 }  // namespace
 
-uint64_t PassSurvey::count_spare_pieces(int64_t piece_ms) const {
+uint64_t PassSnapshot::count_spare_pieces(int64_t piece_ms) const {
   uint64_t count = 0;
   for (const FreeRange& free : free_ranges) {
     count += std::max<int64_t>(1, free.duration_ms.value_or(0) / piece_ms);
@@ -194,50 +197,50 @@ uint64_t PassSurvey::count_spare_pieces(int64_t piece_ms) const {
   return count;
 }
 
-bool ProgramSurvey::awaits_retry() const {
-  return !awaits_refresh && std::ranges::all_of(open_passes, [](const PassSurvey& open) {
+bool ProgramSnapshot::awaits_retry() const {
+  return !awaits_refresh && std::ranges::all_of(open_passes, [](const PassSnapshot& open) {
     return open.running_leases.empty() &&
            std::ranges::all_of(open.free_ranges, &FreeRange::is_retry);
   }) && leases.empty();
 }
 
-void survey_program(ProgramSurvey& survey, const std::vector<std::string>& excluded_workers,
-                    const RoundContext& context) {
-  ProgramState& program = *survey.program;
+void evaluate_program(ProgramSnapshot& snapshot, const std::vector<std::string>& excluded_workers,
+                      const RoundContext& context) {
+  ProgramState& program = *snapshot.program;
   if (program.is_finished) return;
-  survey.failing_workers =
+  snapshot.failing_workers =
       program.retries.list_failing_workers(context.retry_candidates, context.now_ms);
   for (const std::string& name : excluded_workers) {
     if (std::ranges::count(context.retry_candidates.names, name) > 0)
-      survey.failing_workers.insert(name);
+      snapshot.failing_workers.insert(name);
   }
   const std::vector<PassId>& passes = program.get_planned_passes();
   PassId highest_leased_pass = passes.front();
-  for (const LeaseHandle& handle : survey.leases) {
+  for (const LeaseHandle& handle : snapshot.leases) {
     if (handle.is_expired || program.is_postponed(handle.lease->report)) continue;
     highest_leased_pass = std::max(highest_leased_pass, handle.get_pass());
   }
   // Only the leader closes a pass with blocked ranges, so such a pass must not delay the next.
-  const auto is_unblocked = [&](const PassSurvey& open) {
+  const auto is_unblocked = [&](const PassSnapshot& open) {
     return program.get_coverage(open.pass).blocked.empty();
   };
   for (const PassId pass : passes) {
-    PassSurveyor(survey, pass, context).survey_pass();
+    PassSnapshotBuilder(snapshot, pass, context).evaluate_pass();
     if (pass < highest_leased_pass) continue;
-    if (survey.awaits_estimate ||
-        std::ranges::count_if(survey.open_passes, is_unblocked) >= kTuning.passes.max_open_count) {
+    if (snapshot.awaits_estimate || std::ranges::count_if(snapshot.open_passes, is_unblocked) >=
+                                        kTuning.passes.max_open_count) {
       break;
     }
   }
-  if (!survey.open_passes.empty()) {
+  if (!snapshot.open_passes.empty()) {
     program.retries.retry_ranges_during_work(context.age_ms);
   } else if (program.retries.retry_abandoned_ranges(passes.back().max_length,
                                                     program.get_stored_count(), context.age_ms)) {
     // An open last pass without a free range delays the seal and holds no slot.
-    survey.open_passes.push_back({passes.back()});
+    snapshot.open_passes.push_back({passes.back()});
   }
-  program.is_finished = survey.open_passes.empty();
-  summarize_leases(survey);
+  program.is_finished = snapshot.open_passes.empty();
+  summarize_leases(snapshot);
 }
 
 }  // namespace heddle

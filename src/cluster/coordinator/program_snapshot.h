@@ -44,7 +44,7 @@ struct FreeRange {
   bool is_retry = false;  // It is blocked, and another worker is to try it.
 };
 
-struct PassSurvey {
+struct PassSnapshot {
   PassId pass;
   std::vector<FreeRange> free_ranges;  // Longest first; an unknown duration counts as longest.
   std::vector<LeaseHandle> running_leases;
@@ -54,14 +54,14 @@ struct PassSurvey {
   uint64_t count_spare_pieces(int64_t piece_ms) const;
 };
 
-struct ProgramSurvey {
+struct ProgramSnapshot {
   ProgramState* program = nullptr;
   std::vector<SlotHandle> slots;  // Those assigned to the program, on workers that accept work.
   std::vector<LeaseHandle> leases;
-  bool accepts_slots = false;  // If not, it is surveyed only because it has changed.
+  bool accepts_slots = false;  // If not, it is evaluated only because it has changed.
 
-  // survey_program sets the rest.
-  std::vector<PassSurvey> open_passes;  // Ascending.
+  // evaluate_program sets the rest.
+  std::vector<PassSnapshot> open_passes;  // Ascending.
   // Whether a higher pass waits until the size of a range in an open pass is known.
   bool awaits_estimate = false;
   bool awaits_refresh = false;  // Whether an open pass lacks only verification.
@@ -75,7 +75,7 @@ struct ProgramSurvey {
 };
 
 // Also abandons the blocked ranges that enough workers have tried, and updates the program's state.
-void survey_program(ProgramSurvey& survey, const std::vector<std::string>& excluded_workers,
-                    const RoundContext& context);
+void evaluate_program(ProgramSnapshot& snapshot, const std::vector<std::string>& excluded_workers,
+                      const RoundContext& context);
 
 }  // namespace heddle

@@ -3,15 +3,15 @@
 #pragma once
 
 #include "base/metrics.h"
-#include "cluster/coordinator/run_survey.h"
+#include "cluster/coordinator/run_snapshot.h"
 #include "cluster/coordinator/worker_availability.h"
 
 namespace heddle {
 
-class Scheduler {
+class ClusterScheduler {
  public:
-  Scheduler(EventLoop& loop, const CoordinatorOptions& options, const Catalog& catalog,
-            Membership& membership, WorkerRegistry& workers, const ActiveRunMap& runs);
+  ClusterScheduler(EventLoop& loop, const CoordinatorOptions& options, const Catalog& catalog,
+                   Membership& membership, WorkerRegistry& workers, const ActiveRunMap& runs);
 
   // Runs a round soon. Requests are coalesced.
   void request_round();
@@ -32,9 +32,9 @@ class Scheduler {
   bool is_leader() const { return membership_.is_leader() && catalog_.is_loaded(); }
   bool uses_batches(const ActiveRun& run) const;
   RunCapacity estimate_capacity(const ActiveRun& run) const;
-  void survey_run(RunSurvey& survey, const RoundContext& context, bool is_periodic) const;
-  // Sends the commands for the slots that `survey` lists. Returns the size of its work, in items.
-  int64_t command_slots(const RunSurvey& survey, const RoundContext& context, bool is_periodic);
+  void evaluate_run(RunSnapshot& snapshot, const RoundContext& context, bool is_periodic) const;
+  // Sends the commands for the slots that `snapshot` lists. Returns the size of its work, in items.
+  int64_t command_slots(const RunSnapshot& snapshot, const RoundContext& context, bool is_periodic);
 
   const CoordinatorOptions& options_;
   const Catalog& catalog_;
