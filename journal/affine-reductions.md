@@ -14,7 +14,7 @@ In `log_append`, each entry's hash continues its predecessor's. Another order gi
 | **Prove from the data flow that the accumulator is affine above its low bits** | Chosen. It covers sums, polynomial hashes, FNV-1 and FNV-1a, in 32 and 64 bits. |
 | The same over GF(2), for CRCs | Not built. It needs a test that the tables are linear, and no example chains a CRC over long inputs. |
 
-[The page on inputs](../docs/contributors/input-relevance.md#reductions) has the argument. FNV needs a run for each of 256 low bytes, so the gain grows with the life of a process.
+[The page on inputs](../docs/contributors/executors.md#inputs-that-cannot-matter) has the argument. FNV needs a run for each of 256 low bytes, so the gain grows with the life of a process.
 
 ## What each change gains
 

@@ -50,7 +50,7 @@ The executors gave equal counts of schedules and bugs in 194 comparisons. In one
 
 ## A second use, from the manual alone
 
-A store with a journal, and with a thread that writes a snapshot through `std::ofstream` and `std::filesystem::rename`, was tested as [the tutorial](../docs/users/crash-testing.md) says. The correct version passed with
+A store with a journal, and with a thread that writes a snapshot through `std::ofstream` and `std::filesystem::rename`, was tested as [the tutorial](../docs/users/faults.md) says. The correct version passed with
 both file systems. A missing sync of the file, one of the directory and an ignored write error were found at the default bound, each with the lost change and its line. A lock that is released too early
 needs two preemptions and the power loss at exit, so bound 3; the tutorial now says so.
 

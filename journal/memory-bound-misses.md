@@ -38,7 +38,7 @@ since those differ by up to 30%. The figures are ratios of CPU time, as geometri
 |---|---|---|---|---|
 | 196e5ae1 | The prefetches that GCC had removed | Five | 1.00, 1.00, 0.98 | 0.99, 1.00, 0.99 |
 | 8d45afce | Loads of a dense page and its shadow at the first touch | Five | 0.92, 0.94, 0.96 | 0.93, 0.93, 0.95 |
-| 3b2e420a | [Inline helpers](../docs/contributors/translator.md#inline-helpers), and short paths of `malloc` and `free` | Five | 0.97, 0.96, 0.98 | 0.95, 0.92, 0.95 |
+| 3b2e420a | [Inline helpers](exactness-arguments.md#inline-helpers), and short paths of `malloc` and `free` | Five | 0.97, 0.96, 0.98 | 0.95, 0.92, 0.95 |
 | 50cb6535 | A plain store of the line's flag, fewer return guards, repeated marks of variables | Six | 0.98, 0.98, 1.01 | 0.99, 0.97, 0.99 |
 | 9c6b050d | Division of allocating segments, and a new policy | Six | 0.92, 0.81, 0.85 | 0.95, 0.94, 1.00 |
 | 349122a9 | No long bypass after rejected searches | `lease_table_1`, `_2` | 0.94, 0.91, 0.90 | 0.92, 0.92, 0.90 |

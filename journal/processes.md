@@ -1,7 +1,7 @@
 # Programs of several processes
 
 **Choice.** All processes of a schedule share one address space, and the host exchanges the cache lines in which they differ.
-[The contributors' page](../docs/contributors/processes.md) describes the mechanism. Commands and `exec` have entries of their own.
+[The contributors' page](../docs/contributors/runtime.md#processes) describes the mechanism. Commands and `exec` have entries of their own.
 
 ## Problem
 

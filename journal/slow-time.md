@@ -1,7 +1,7 @@
 # Slow time for servers whose work is finite
 
 **Choice.** If the root schedule suffers from time that passes while threads work, the executor repeats it with 4 µs for every step. If that helps, all schedules of the program have that time.
-[The rules](../docs/contributors/time-rules.md#slow-time) have the conditions.
+[The rules](../docs/contributors/scheduling-rules.md#time-slices) have the conditions.
 
 ## Problem
 

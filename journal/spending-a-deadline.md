@@ -7,7 +7,7 @@ With a deadline that had room for 160 of 2,000 equal cases, none completed: the 
 
 ## The design
 
-`plan_programs` has three phases, which [the manual](../docs/users/large-trees.md#deadlines) lists. The first batch item of each program is its measurement: it runs the root,
+`plan_programs` has three phases, which [the manual](../docs/users/choosing-limits.md#deadlines) lists. The first batch item of each program is its measurement: it runs the root,
 then length 1 or the whole tree, and stops once a lease's estimate exceeds the budget. It does not run until the budget is used up, since partial work on equal programs
 completes none of them.
 

@@ -40,7 +40,7 @@ stage_prefix() {
   install -D -m 644 -t "$prefix/lib" "$build_directory/lib/libheddle_runtime.so"
   cp -r "$build_directory"/lib/{cmake,heddle} "$prefix/lib"
   mkdir -p "$prefix/share/doc"
-  cp -r "$source_directory"/{README.md,docs} "$prefix/share/doc"
+  cp -r "$source_directory"/{README.md,CHANGELOG.md,docs} "$prefix/share/doc"
   cp -r "$source_directory/packaging/systemd" "$prefix/share"
 
   bundle_files "$prefix/libexec/heddle" /usr/bin/etcd

@@ -77,5 +77,6 @@ def test_links_have_targets():
     assert broken_links == []
 
 
-def test_readme_links_to_every_page():
-    assert set(PAGES) - {target for target, _ in list_links(README)} == {README}
+def test_readme_and_index_link_to_every_page():
+    links = [*list_links(README), *list_links(SOURCE_DIRECTORY / "docs/README.md")]
+    assert set(PAGES) - {target for target, _ in links} == {README}

@@ -1,6 +1,6 @@
 """Checks, from the records of a waiting program, which failures after a long stall are bugs.
 
-The first control schedule of docs/contributors/time-rules.md is an ordinary prefix, so a complete
+The first control schedule of docs/contributors/scheduling-rules.md is an ordinary prefix, so a full
 run has its record. The other controls repeat the schedule until a thread depends on time that they
 hide, so they can pass only if the trace has a load for a result after that step.
 """

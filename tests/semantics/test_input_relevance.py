@@ -1,4 +1,4 @@
-"""The techniques of docs/contributors/input-relevance.md change no record."""
+"""Heap pools, dead registers and reductions change no record (docs/contributors/executors.md)."""
 
 import pytest
 

@@ -1,5 +1,5 @@
 // The coordinator's part in storage groups: it stores the map, adds groups to runs, tells the
-// workers, and drives drains. docs/contributors/storage-groups.md has the protocol.
+// workers, and drives drains. docs/contributors/ledger.md has the protocol.
 #pragma once
 
 #include "cluster/coordinator/active_run.h"

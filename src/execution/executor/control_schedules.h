@@ -1,6 +1,6 @@
 // Decides whether a check that has failed after more than max_stall is a timing assumption of the
-// test or a bug; see docs/contributors/time-rules.md. The control schedules follow from the prefix,
-// so the verdict is a function of the program and the prefix.
+// test or a bug; see docs/contributors/scheduling-rules.md. The control schedules follow from the
+// prefix, so the verdict is a function of the program and the prefix.
 #pragma once
 
 #include <functional>

@@ -17,7 +17,7 @@
 namespace heddle {
 namespace {
 
-// docs/users/shell-commands.md has the same list.
+// docs/users/processes.md has the same list.
 constexpr const char* kDefaultCommandNames =
     "[ addr2line awk base64 basename bash bzip2 cat chgrp chmod chown cksum cmp comm cp csplit cut "
     "dash date dd diff dirname du echo egrep env expand expr fallocate false fgrep find flock fold "

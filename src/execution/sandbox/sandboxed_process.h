@@ -1,5 +1,5 @@
 // A child process without network access, capabilities or random addresses, which can only read
-// given files. docs/operators/sandbox.md states the guarantees.
+// given files. docs/operators/security.md states the guarantees.
 #pragma once
 
 #include <sys/resource.h>

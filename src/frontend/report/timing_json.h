@@ -1,4 +1,4 @@
-// Where the time of a run went. docs/users/timing.md describes the figures.
+// Where the time of a run went. docs/users/reports.md describes the figures.
 #pragma once
 
 #include "base/json.h"

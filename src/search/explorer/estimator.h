@@ -1,4 +1,5 @@
-// Predicts the size and cost of a schedule tree by random probing; see docs/users/estimation.md.
+// Predicts the size and cost of a schedule tree by random probing.
+// docs/contributors/architecture.md has the method.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// The storage groups of a cluster. docs/contributors/storage-groups.md has the protocol.
+// The storage groups of a cluster. docs/contributors/ledger.md has the protocol.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// The processes of a schedule and their threads. docs/contributors/processes.md has the design.
+// The processes of a schedule and their threads. docs/contributors/runtime.md has the design.
 //
 // All processes share one address space. A child's *inherited* addresses are those at which it has
 // a copy of its parent's private memory, so they name other objects than in any other process. All

@@ -1,6 +1,6 @@
 // Removes from the key of a segment the registers that it overwrites before it reads them. They
 // hold leftovers of earlier steps, such as the last checksum, which differ between schedules.
-// docs/contributors/input-relevance.md has the argument that this changes no result.
+// docs/contributors/executors.md has the argument that this changes no result.
 #pragma once
 
 #include <array>

@@ -1,5 +1,5 @@
 // Optimized code does the work of the most frequent helpers itself, and calls them only in unusual
-// cases. docs/contributors/translator.md lists the conditions.
+// cases. journal/exactness-arguments.md lists the conditions.
 #pragma once
 
 #include <optional>

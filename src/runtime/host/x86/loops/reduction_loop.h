@@ -1,6 +1,6 @@
 // A reduction loop folds arrays into a few registers, as a checksum does. It is one basic block
 // that writes no memory, and its addresses and trip count follow from the registers at its entry.
-// docs/contributors/input-relevance.md has the argument that its results can be reused.
+// docs/contributors/executors.md has the argument that its results can be reused.
 #pragma once
 
 #include <optional>

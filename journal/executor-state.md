@@ -1,6 +1,6 @@
-# State that a schedule can read
+# An inventory of the state that a schedule can read
 
-A record is a function of the program and the prefix. The [default executor](executors.md) runs many schedules in one process,
+A record is a function of the program and the prefix. The default executor runs many schedules in one process,
 so each piece of state must be one of these:
 
 | Class | Meaning |
@@ -64,7 +64,7 @@ and files. Beyond the first 16 MiB of each, it reads only resident pages, up to 
 
 | State | Effect |
 |---|---|
-| CPU time and resident memory | The watchdog's limits; see [semantics](../users/semantics.md). |
+| CPU time and resident memory | The watchdog's limits; see semantics. |
 | The stack area of a thread that an earlier schedule has created stays mapped. | A wild access to it before that thread's creation faults only under `replay`. |
 | The x87 pointers that `fnstenv` stores | Some AMD processors clear them at a context switch, so a test that uses them is nondeterministic. |
 | `xgetbv`, leaf 13 of `cpuid`, and approximations such as `rcpps` | They show the real CPU, so they can differ between workers. |
