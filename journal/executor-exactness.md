@@ -49,8 +49,7 @@ A throwaway generator gave 60 programs of 600 loops, each a random sequence of 4
 
 **Injected defects.** The tests detect all 105 of `tests/semantics/defects.toml`: 82 ran at 47b57ed8, and the later ones at a691f881 or 6a5fc3df. Two defects of the tool had to be fixed first.
 One entry lacked its replacement, which ended the script, and a unit test's mutant aborted at its start, which counted as not detected.
-At fbd54e6b, a run of all 134 defects of both files missed four of them, also when repeated: `keeping_checked_marks_across_helpers`, `taking_gaps_for_a_stream`,
-`remembering_a_batch_for_any_clock` and `trusting_probed_writes`. The first two are missed with six batches as well. The cause is not known.
+At fbd54e6b, a run of all 134 defects of both files [missed four](missed-defects.md).
 The generated searches alone detect three of the six defects of search loops. They have no access limit and no ended scope, and they write the tree before each step.
 
 **Memory.** `heddle run --jobs 1` ran for 100 s with `HEDDLE_JOB_MEMORY_MIB=682`, which is the budget for 1 GiB per core. No schedule fell back to `replay`, and none diverged. The peak is the sum of the proportional

@@ -55,6 +55,15 @@ FIXED_BODIES = [
     ],
     ["sum += (uintptr_t)find_lower_bound(root, (31 * sum + index) % 251);"],
 ]
+# Random kernels rarely have an unconditional write with gaps in a loop without calls of the host.
+GAPPED_KERNEL = """uint64_t kernel_with_gaps(const Arguments* arguments) {
+uint8_t* pointer = arguments->pointers[0];
+const int64_t count = arguments->count;
+uint64_t sum = 1;
+#pragma GCC unroll 1
+for (int64_t index = 0; index < count; ++index) pointer[2 * index] = sum = 31 * sum + index;
+return sum;
+}"""
 
 
 def generate_kernel(generator, name, body):
@@ -122,10 +131,12 @@ def generate_sources(seed):
         (hidden_lines if is_hidden else lines).append(definition)
         entries.append(entry)
     lines += [
+        GAPPED_KERNEL,
         "const Kernel kKernels[] = {",
         *entries,
+        "{kernel_with_gaps, {2, 2, 2}, 1},",
         "};",
-        f"const int kKernelCount = {KERNEL_COUNT};",
+        f"const int kKernelCount = {KERNEL_COUNT + 1};",
         "static volatile uint64_t spin_count;",
         "void spin_through_lines(void) {",
         "for (uint64_t count = 0;; ++count) {",

@@ -78,6 +78,18 @@ def test_reuse_changes_no_record_of_random_conflicts(client, tmp_path, job_memor
 
 
 @pytest.mark.usefixtures("unconditional_memoization")
+def test_eviction_changes_no_predicted_probe(client, tmp_path, monkeypatch):
+    monkeypatch.setenv("HEDDLE_JOB_MEMORY_MIB", str(TINY_JOB_MEMORY_MIB))
+    command = [compile_program("fixtures/overwritten_semaphore.c")]
+    entry = {"name": "program", "command": command, "race_check": False, "bound": 3}
+    _, causes = compare_records(client, tmp_path, [entry])
+    assert causes == set()
+    # Fewer than 32 schedules are executed, so measured costs cannot turn prediction off.
+    assert read_profile_column(tmp_path, "predicted")[0] > 50
+    assert read_profile_column(tmp_path, "evictions")[0] > 0
+
+
+@pytest.mark.usefixtures("unconditional_memoization")
 def test_tapes_change_no_record_of_delayed_observations(client, tmp_path, job_memory_mib):
     binary = compile_program("fixtures/delayed_observations.c")
     filled_page_count = 100 if job_memory_mib == TINY_JOB_MEMORY_MIB else 0

@@ -7,7 +7,7 @@ from semantics.loop_programs import generate_sources
 from support.compiler import compile_text
 from support.executors import compare_executors
 
-SEED_COUNTS_BY_MODE = {"bytes": 1, "races": 2, "fault": 3, "count": 2, "lifetime": 4}
+SEED_COUNTS_BY_MODE = {"bytes": 1, "races": 2, "fault": 3, "count": 2, "lifetime": 5}
 REQUIRED_KINDS_BY_MODE = {
     "bytes": "exit_code",
     "races": "data_race",

@@ -214,7 +214,7 @@ __attribute__((noinline)) static void read_returned_frame(void) {
   for (volatile unsigned count = 1; count <= kHotCount; ++count) (void)*words[count / kHotCount];
 }
 
-// The translator can tell that both reads have one address.
+// The translator can tell that both reads have one address, unless free saves r15 on the stack.
 __attribute__((noinline)) static void read_around_free(void) {
   for (volatile unsigned count = 1; count <= kHotCount; ++count) {
     uint8_t* volatile bytes[] = {initial_bytes, malloc(8)};
@@ -223,6 +223,23 @@ __attribute__((noinline)) static void read_around_free(void) {
     (void)*byte;
     free(bytes[1]);
     (void)*byte;
+  }
+}
+
+// As above, with a helper that no function with a frame calls, so that r15 stays known.
+__attribute__((noinline)) static void read_around_scope_end(void) {
+  static const volatile uint64_t* volatile words[2];
+  words[0] = (uint64_t*)initial_bytes;
+  for (volatile unsigned count = 1; count <= kHotCount; ++count) {
+    register const volatile uint64_t* word __asm__("r15");
+    {
+      uint64_t local = count;
+      words[1] = &local;
+      word = words[count / kHotCount];
+      __asm__ volatile("" : "+r"(word));
+      (void)*word;
+    }
+    (void)*word;
   }
 }
 
@@ -269,8 +286,9 @@ int main(int argument_count, char** argument_values) {
     finish_probe();
   } else if (strcmp(mode, "lifetime") == 0) {
     const ThreadFunction functions[] = {scan_into_returned_frame, read_returned_frame,
-                                        read_around_free, read_between_scopes};
-    join_thread(start_thread(functions[seed % 4]));
+                                        read_around_free, read_between_scopes,
+                                        read_around_scope_end};
+    join_thread(start_thread(functions[seed % 5]));
   } else if (has_child_led) {
     for (int index = 0; index < kKernelCount; ++index) {
       draw_arguments(&kKernels[index], driver.arena);

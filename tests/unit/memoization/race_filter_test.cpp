@@ -171,6 +171,23 @@ TEST_F(RaceFilterTest, SegmentWithIgnoredReadsRacesOnlyByItsWrites) {
   EXPECT_EQ(take_suspect_pages(filter_), std::set{kFirstPage + 1});
 }
 
+// Thread 1 has an unordered access in both schedules, so the first one stores a passed check.
+TEST_F(RaceFilterTest, PassedBatchIsCheckedAgainUnderAnotherClock) {
+  const PageAccess write{kFirstPage, AccessKind::kWrite, {1}};
+  const PageAccess unrelated_write{kFirstPage + 1, AccessKind::kWrite, {1}};
+  const UndoLog::Position position = undo_log_.mark_position();
+  for (const bool is_ordered : {true, false}) {
+    filter_.add_accesses({1, happens_before_.get_time(1), false}, {&write, 1});
+    happens_before_.release_clock(1, lock_clock_);
+    happens_before_.end_operation(1);
+    filter_.add_accesses({1, happens_before_.get_time(1), false}, {&unrelated_write, 1});
+    if (is_ordered) happens_before_.acquire_clock(2, lock_clock_);
+    filter_.add_accesses({2, happens_before_.get_time(2), false}, {&write, 1});
+    EXPECT_EQ(take_suspect_pages(filter_).empty(), is_ordered);
+    roll_back(position);
+  }
+}
+
 // The batches are long and the conflicts rare, so the filter builds both kinds of union.
 TEST_F(RaceFilterTest, WordAccessesHaveTheSuspectsOfTheirBytes) {
   std::array<int, 2> counts_by_emptiness{};
