@@ -397,7 +397,14 @@ def test_source_line_in_an_exception_counts_by_its_text(client):
 IS_SOURCE_NAME = pytest.mark.xfail(reason="a source file's directory is not part of a bug's ID")
 
 
-@pytest.mark.parametrize("name", ["input.h", pytest.param("loader.cpp", marks=IS_SOURCE_NAME)])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "input.h",
+        pytest.param("loader.cpp", marks=IS_SOURCE_NAME),
+        pytest.param("input.h:12", marks=IS_SOURCE_NAME),
+    ],
+)
 def test_exception_with_another_directory_is_new(client, name):
     source = """#include <gtest/gtest.h>
         TEST(Loader, Open) { throw std::runtime_error(getenv("INPUT")); }"""

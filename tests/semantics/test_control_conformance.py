@@ -369,6 +369,13 @@ def test_race_with_an_expiry_is_blocked(client, sweep_statement, statements):
     assert "assertion failed" in run.get_program()["blocked"][0]["cause"]
 
 
+@RESEMBLES_LEASE
+def test_race_with_an_expiry_is_a_bug(client):
+    statements = f"start_sweeper(); renew_lease(); usleep(1000); {RACY_INCREMENTS}"
+    run = explore_beside_sweeper(client, "if (count == 1) count = 0;", statements)
+    assert "bugs" in list_verdicts(run)
+
+
 @pytest.mark.parametrize("variant", ["timer_reads", "main_reads"])
 def test_race_with_an_expiry_is_blocked_despite_other_readings(client, variant):
     """The timer thread reads the clock after the lease has begun, or its creator before that."""
