@@ -38,7 +38,7 @@ A wrong guess: pools per call site were expected to be the largest gain. They ga
 The chosen rule is the cheapest that keeps e407710's order for every allocation outside a bulk site. The rule by class would lose the ABA bugs of a
 lock-free structure whose nodes have the size of some container's. Having no list at all would gain 1.1 to 2.4x more in five programs, and lose all of them.
 
-That rule, as first built, lost an ABA bug that e407710 finds: a site that had once allocated 17 blocks never got a single freed block back. An independent tester found it.
+That rule, as first built, lost an ABA bug that e407710 finds: a site that had once allocated 17 blocks never got a single freed block back. Independent testing found it.
 A count of the pending frees per class now gives any site the last freed block after 1 to 16 frees. The figures in this entry are from before that fix.
 
 What is still lost: after more than 16 frees of a class without an allocation, a bulk site gets the lowest free slot of its own pool and not the last freed block. A stale access is

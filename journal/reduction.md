@@ -163,7 +163,7 @@ The finer rule and the cache still lose classes, the cache up to 6%. Most that I
 - The verifier accepts a cover if the subtree `s:u` is complete, has no diverged, blocked or cut record, and has all its limits below j.
 - A range always runs its first subtree, so workers need no coordination.
 
-**Counts.** The size of a covered inner subtree is unknown, so reports would count executed schedules and covered prefixes. That changes the brief's promise. Covering only leaves keeps exact counts, and should gain about the one-switch figures.
+**Counts.** The size of a covered inner subtree is unknown, so reports would count executed schedules and covered prefixes. That changes Heddle's promise. Covering only leaves keeps exact counts, and should gain about the one-switch figures.
 
 ## Files
 

@@ -1,6 +1,6 @@
 # Three reproducers whose triggers other fixes removed
 
-These scripts of the independent testers no longer reach their bugs, and fail as written. Each passes on commit f264df3 with another trigger.
+These reproducers from independent testing no longer reach their bugs, and fail as written. Each passes on commit f264df3 with another trigger.
 
 | Script | Why its trigger is gone | Other trigger, and the result | Test |
 |---|---|---|---|

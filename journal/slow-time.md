@@ -40,7 +40,7 @@ A slice that was sized for a deadline a few microseconds away could also end the
 
 ## The 87 cases
 
-The study had 87 cases that start a process. The projects now have 124 such cases, which include those. These are root schedules with the default settings:
+An earlier count had 87 cases that start a process. The projects now have 124 such cases, which include those. These are root schedules with the default settings:
 
 | Project | Cases | Pass | Finding | Blocked |
 |---|---|---|---|---|
@@ -49,7 +49,7 @@ The study had 87 cases that start a process. The projects now have 124 such case
 | LevelDB | 6 | 6 | 0 | 0 |
 | All | 124 | 103 | 16 | 5 |
 
-The study does not name its 87, so **at least 82 of them reach a verdict**. The five are long tests, whose roots outlast slow time. With `max_steps = 8000000` and a stub for `addr2line`, all five reach one.
+That count does not name its 87, so **at least 82 of them reach a verdict**. The five are long tests, whose roots outlast slow time. With `max_steps = 8000000` and a stub for `addr2line`, all five reach one.
 The real `addr2line` works, and reads the 33 MB of the executable for each frame. NuRaft's 131 roots took 7 minutes on three loaded CPUs.
 
 ## NuRaft's findings

@@ -1,6 +1,6 @@
 # The report of an earlier release advised commands that are refused
 
-**Found by** the tester of the storage fixes.
+**Found by** testing of the storage fixes.
 
 **How it showed.** The report of a stored run printed `heddle resume` and `heddle replay` commands, which exit with 2.
 

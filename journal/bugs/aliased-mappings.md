@@ -1,6 +1,6 @@
-# Two mappings of one page were unrelated memory (verdicts F4, public 2)
+# Two mappings of one page were unrelated memory
 
-- **Found by:** the independent tester of the verdicts, and the independent tester with public code.
+- **Found by:** independent testing of the verdicts, and independent testing with public code.
 - **Symptom:** A process-shared condition variable deadlocked, a mutex gave false races, and real races and stale reads between the mappings
   passed.
 - **Cause:** Only the bytes were shared. The host keyed everything by virtual address.

@@ -1,4 +1,4 @@
-# Handlers ignored the alternate signal stack (K26)
+# Handlers ignored the alternate signal stack
 
 - **Found by:** the audit of calls with constant results.
 - **Symptom:** A handler with `SA_ONSTACK` failed a correct check of its frame's address.

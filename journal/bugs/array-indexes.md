@@ -1,6 +1,6 @@
 # Overflows of arrays that passed
 
-**Found by** the independent testers of the verdicts and of third-party code. The last row was a stated limit.
+**Found by** independent testing of the verdicts and of third-party code. The last row was a stated limit.
 
 Each of these gave "complete, no bugs":
 

@@ -1,6 +1,6 @@
 # A false overflow of an array named `rel`
 
-**Found by** the independent tester of the fixes of the memory checks. It was a regression of those fixes, and was not released.
+**Found by** independent testing of the fixes of the memory checks. It was a regression of those fixes, and was not released.
 
 **How it showed.** A correct program with an array of that name had a `buffer_overflow`.
 

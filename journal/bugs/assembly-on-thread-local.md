@@ -1,4 +1,4 @@
-# Inline assembly that names a thread-local variable had no race check (K14)
+# Inline assembly that names a thread-local variable had no race check
 
 - **Found by:** a stated limit.
 - **Symptom:** `incl %fs:value@tpoff` did not race with another thread's write through a pointer.

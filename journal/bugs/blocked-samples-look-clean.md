@@ -1,6 +1,6 @@
 # A sampling run that tested nothing looked clean
 
-**Found by** the second independent tester of the clients.
+**Found by** independent testing of the clients.
 
 **How it showed.** If every sample was blocked, the summary read "no bugs", and JUnit had `skipped`, as for a clean run. The note named the
 prefix `root`, which was never stored.

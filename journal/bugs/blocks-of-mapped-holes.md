@@ -1,4 +1,4 @@
-# `st_blocks` counts the holes of a large mapping (K26)
+# `st_blocks` counts the holes of a large mapping
 
 - **Found by:** the review of the manual's limits.
 - **Symptom:** A sparse file with a writable shared mapping of 16 MiB has blocks, where Linux has none.

@@ -1,6 +1,6 @@
 # Three faults of `cluster init` on an edited cluster file
 
-**Found by** the independent tester of operation (operator 10 to 12).
+**Found by** independent testing of operation.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A `cancel` that had taken effect did not say so after a denial
 
-**Found by** the independent tester of the clients' histories, once, during `cluster rotate`.
+**Found by** independent testing of the clients' histories, once, during `cluster rotate`.
 
 **How it showed.** `cancel` exited with 4 and named only the certificate, although the run had stopped.
 

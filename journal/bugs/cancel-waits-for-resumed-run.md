@@ -1,6 +1,6 @@
 # `cancel` waited for the generation of a simultaneous `resume`
 
-**Found by** the independent tester of the cluster's histories, as a lead.
+**Found by** independent testing of the cluster's histories.
 
 **Cause.** After its change, `cancel` waited for any seal. If a `resume` came before its next query, that was the seal of the new generation.
 

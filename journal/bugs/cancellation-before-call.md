@@ -1,6 +1,6 @@
 # A cancellation just before a system call was ignored
 
-**Found by** the independent tester of the scheduler's fixes.
+**Found by** independent testing of the scheduler's fixes.
 
 **How it showed.** A thread that was cancelled just before `open` or `write` still made the call.
 

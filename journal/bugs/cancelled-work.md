@@ -1,6 +1,6 @@
 # Finite work that a timer cancels was a bug
 
-Known as K24 and K25; the independent tester of the verdicts reproduced both. A correct test failed its assertion at `root`, with exit code 1, because main's
+Independent testing of the verdicts reproduced both. A correct test failed its assertion at `root`, with exit code 1, because main's
 sleep of 5 s ended after some 11,000 steps of a scan.
 
 The control in which threads work on was cut at its step limit, by very long work or by an endless loop beside it. The test for a watchdog then excluded sleeps of main

@@ -1,6 +1,6 @@
 # Test processes kept root's capabilities without CAP_SETPCAP
 
-**Found by** the independent tester of operation (operator 8), and by the code review.
+**Found by** independent testing of operation, and by the code review.
 
 **Symptom.** Under `setpriv --bounding-set -setpcap`, a test process had all other capabilities.
 

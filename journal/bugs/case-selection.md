@@ -1,6 +1,6 @@
 # Other test cases ran than the user named
 
-**Found by** the independent tester of the clients (finds 3, 4 and 5).
+**Found by** independent testing of the clients.
 
 **How it showed.** A doctest range ran cases 1 and 2 under the names of 3 and 4. Enabled `DISABLED_` cases of GoogleTest were dropped, and `--program '*Queue*'`
 omitted `unit/Queue.Push`. Each gave exit code 0 beside a failing case.
@@ -14,5 +14,5 @@ case. An entry with cases is loaded if any leading part of the pattern matches `
 
 **Test.** tests/execution/test_test_cases.py.
 
-**Regressions.** The tester of this fix found that it removed a program's own `-l=spin`, and that a GoogleTest listener without `[ RUN ]` lines made
+**Regressions.** Testing of this fix found that it removed a program's own `-l=spin`, and that a GoogleTest listener without `[ RUN ]` lines made
 cases skipped. Only a numeric `--first` or `--last` that doctest really parses is removed now, and a skip needs GoogleTest's message.

@@ -1,6 +1,6 @@
 # The refusal of Catch2's `-o` and `-v` named a wrong cause
 
-**Found by** the independent tester of the clients and the operator's tools.
+**Found by** independent testing of the clients and the operator's tools.
 
 **How it showed.** With Catch2 3.16, `--catch2` and `-o FILE` or `-v high`, submission said only that the binary "lists no enabled test case".
 

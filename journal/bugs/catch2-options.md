@@ -1,6 +1,6 @@
 # Catch2's options gave a false bug or hid a skip
 
-**Found by** the second independent tester of the clients. The last part was found by reading.
+**Found by** independent testing of the clients. The last part was found by reading.
 
 **How it showed.** With a comma in the filter, `--warn NoTests` failed correct cases. Catch2 3's `SKIP` was a pass under `-r compact` or
 with colours. A program's own argument `host1,host2` was split.

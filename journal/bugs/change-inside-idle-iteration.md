@@ -1,6 +1,6 @@
 # No change fell inside an iteration of an idle loop
 
-The independent tester of the core found a silent "complete". A monitor repeats `if (leader) use(leader)` between sleeps, while main sleeps three times and
+Independent testing of the core found a silent "complete". A monitor repeats `if (leader) use(leader)` between sleeps, while main sleeps three times and
 clears `leader`. Lost updates, reference counts and a `weak_ptr` that joins its own thread passed likewise.
 
 The loop repeats its state, so it was disabled, and only a finished change enabled it. Keeping it inside an early iteration took one stall for each sleep of main.

@@ -1,6 +1,6 @@
 # A bug's ID had the name of the checkout
 
-**Found by** the second independent tester of the clients.
+**Found by** independent testing of the clients.
 
 **How it showed.** A `queue.h` in the checkout's root, beside an external `queue.h`, gave one ID in `job-1/` and another in `job-2/`.
 

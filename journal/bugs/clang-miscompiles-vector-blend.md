@@ -1,6 +1,6 @@
 # Clang miscompiled a blend of a selected vector
 
-**Found by** the independent tester of the fixes in the plugins and the CMake package. It was a regression of those fixes, and was not released.
+**Found by** independent testing of the fixes in the plugins and the CMake package. It was a regression of those fixes, and was not released.
 
 **How it showed.** A blend of a selected vector gave a wrong result through the wrapper.
 

@@ -1,6 +1,6 @@
 # False races from loads that Clang speculates
 
-**Found by** the independent tester of the verdicts.
+**Found by** independent testing of the verdicts.
 
 **Symptom.** `const long& index = is_leader ? commit_index : snapshot_index;` raced on `commit_index` although `is_leader` was false.
 

@@ -1,6 +1,6 @@
 # `heddle_add_test` built other code than the project
 
-**Found by** the independent tester of the clients.
+**Found by** independent testing of the clients.
 
 | Symptom | Cause |
 |---|---|
@@ -32,6 +32,6 @@ dependencies again and instrument an embedded GoogleTest.
 **Tests.** `tests/installation/test_cmake_copies.py` compares the commands that the compiler receives, for three generators.
 `test_arguments_and_environment_keep_their_text` is in `test_cmake.py`.
 
-**A deferred call** cannot add a directory, so it still overwrote the per-source definitions of a native target, as the developer of the fix noted. The
+**A deferred call** cannot add a directory, so it still overwrote the per-source definitions of a native target. The
 shared property is now a generator expression that selects the value by target. `LANGUAGE` and `HEADER_FILE_ONLY` take none, so a conflict there is an
 error. The test is `test_deferred_call_keeps_the_source_properties_of_a_native_target`.

@@ -1,6 +1,6 @@
 # `CMAKE_C_CLANG_TIDY` broke the build
 
-**Found by** the independent tester of the fixes in the plugins and the CMake package. It was a regression of those fixes, and was not released.
+**Found by** independent testing of the fixes in the plugins and the CMake package. It was a regression of those fixes, and was not released.
 
 **How it showed.** A project with that setting could not build the copies of `heddle_add_test`.
 

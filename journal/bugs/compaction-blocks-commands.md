@@ -1,6 +1,6 @@
 # A compaction that did not fit hung every local command
 
-**Found by** the independent tester of the storage fixes (find 1). The fix in delete-frees-no-space.md caused it.
+**Found by** independent testing of the storage fixes. The fix in delete-frees-no-space.md caused it.
 
 **Symptom.** On a store of c361bf4 with 60 of 256 MiB free, the third or fourth `delete` never returned, and neither did any later command.
 

@@ -1,6 +1,6 @@
 # The options of other kinds of build changed verdicts
 
-**Found by** the independent tester of the clients.
+**Found by** independent testing of the clients.
 
 **Symptoms.**
 

@@ -1,6 +1,6 @@
 # The `docker run` example could not find the runtime
 
-**Found by** the review of the manual (K61).
+**Found by** the review of the manual.
 
 **Cause.** A test names the runtime by the directory in which it was built, and the image lacks that. The project's test set `LD_LIBRARY_PATH`, but the image did not.
 

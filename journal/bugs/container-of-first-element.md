@@ -1,6 +1,6 @@
 # `container_of` gave a false overflow
 
-**Found by** the independent tester of the fixes in the plugins and the CMake package. It was a regression of those fixes, and was not released.
+**Found by** independent testing of the fixes in the plugins and the CMake package. It was a regression of those fixes, and was not released.
 
 **How it showed.** `container_of` on an array's first element was a `buffer_overflow`.
 

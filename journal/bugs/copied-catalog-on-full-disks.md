@@ -1,6 +1,6 @@
 # After two disk replacements, full disks made all runs unreadable
 
-**Found by** the independent tester of the cluster's histories.
+**Found by** independent testing of the cluster's histories.
 
 **Symptom.** Two storage disks had been replaced in turn. Later no disk had a free byte, and the coordinators restarted.
 `list` and `report` exited with 4 until space was added. Nothing was lost.

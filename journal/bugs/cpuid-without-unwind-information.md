@@ -1,4 +1,4 @@
-# Assembly functions without unwind information saw the real CPU (K38)
+# Assembly functions without unwind information saw the real CPU
 
 - **Found by:** a stated limit.
 - **Symptom:** Their `cpuid` returned the worker's values, so a mixed cluster could diverge.

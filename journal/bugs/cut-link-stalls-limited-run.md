@@ -1,6 +1,6 @@
 # One cut link stalls a run with `--jobs`
 
-**Found by** the independent tester of the cluster's histories.
+**Found by** independent testing of the cluster's histories.
 
 **Symptom.** A run with `--jobs 1` idles for as long as its worker cannot reach the coordinator that is not the leader.
 

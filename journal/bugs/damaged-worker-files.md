@@ -1,6 +1,6 @@
 # Damaged files of a worker gave false bugs, and removed ones were never fetched again
 
-**Found by** the independent tester of restores (restore 2 and its lead on the work directory), and by the code review (review 8).
+**Found by** independent testing of restores, and by the code review (review 8).
 
 **Symptom.** One flipped bit in the cached libc made a correct test a bug, which baselines kept. With the cache's files removed, every run was blocked until a restart.
 

@@ -1,6 +1,6 @@
 # The dashboard and the exported page showed wrong facts
 
-**Found by** the independent tester of the dashboard (finds 1 to 3 and 5 to 9; K35 and K36).
+**Found by** independent testing of the dashboard.
 
 **How it showed.** A card had the evidence of other bugs. The list and the header named the wrong `max_loop_iterations`. A blocked program read "stopped: deadline".
 Deviations were counted as preemptions, or missing. A slow replay froze the page, the chart hid its lost history, large counts were clipped, and live workers

@@ -1,6 +1,6 @@
 # `files = ["."]` worked only once
 
-**Found by** the independent tester of the clients (find 23).
+**Found by** independent testing of the clients.
 
 **How it showed.** The second run exited with 2: "cannot open .heddle/storage/store/MANIFEST-000005".
 

@@ -1,6 +1,6 @@
-# Uses of dead stack variables that are still missed (F14, open)
+# Uses of dead stack variables that are still missed (open)
 
-**Found by** the independent tester of the verdicts (the first), and a stated limit (the second). **Both are open.**
+**Found by** independent testing of the verdicts (the first), and a stated limit (the second). **Both are open.**
 
 - Another thread reads a variable of a function that has returned, after a later frame of the owner has covered the address.
 - A thread does the same with its own variable.

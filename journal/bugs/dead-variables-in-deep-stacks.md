@@ -1,4 +1,4 @@
-# A use after return passed in a deep stack (K4)
+# A use after return passed in a deep stack
 
 - **Found by:** a stated limit.
 - **Symptom:** No finding if the variable's thread was more than 1,024 frames deep, or 255 for its own accesses.

@@ -1,6 +1,6 @@
 # A paused coordinator extended a run's deadline
 
-**Found by** the independent tester of the cluster's histories (history 5).
+**Found by** independent testing of the cluster's histories.
 
 **Symptom.** A run with `--deadline 40s` stopped after 71 s.
 

@@ -1,6 +1,6 @@
 # gdb showed main's thread-local variables in every thread
 
-- **Found by:** a tester's lead about reused thread-local storage; a developer reproduced it and found the wider cause.
+- **Found by:** independent testing of reused thread-local storage; the reproduction showed the wider cause.
 - **Symptom:** At a stop of `replay --gdb`, `print variable` gave main's value of a `thread_local` variable in another thread.
 - **Cause:** gdb follows the `%fs` base, which the host sets to main's after each segment.
 - **Fix:** Each kernel thread of the debug machine sets its guest thread's base, or the reused one, before it waits or stops.

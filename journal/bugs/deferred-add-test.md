@@ -1,6 +1,6 @@
 # A deferred `heddle_add_test` failed
 
-**Found by** the independent tester of the fixes in the plugins and the CMake package. It was a regression of those fixes, and was not released.
+**Found by** independent testing of the fixes in the plugins and the CMake package. It was a regression of those fixes, and was not released.
 
 **How it showed.** The configuration failed if `cmake_language(DEFER)` made the call.
 

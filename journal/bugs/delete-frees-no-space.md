@@ -1,6 +1,6 @@
 # `delete` freed no space on a nearly full disk
 
-**Found by** the second independent tester of the cluster's histories (finds 1 and 4).
+**Found by** independent testing of the cluster's histories.
 
 **Symptom.** 12 runs used 194 MiB of 256, and still did after the deletion of 4.
 

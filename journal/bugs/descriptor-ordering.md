@@ -1,6 +1,6 @@
 # Timers, cancellation points and ordering of descriptors
 
-**Found by** the independent tester of the core's verdicts.
+**Found by** independent testing of the core's verdicts.
 
 | How it showed | Cause | Fix | Test in tests/regressions |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # A disabled loop that writes never ran again
 
-The independent tester of the core found two silent "complete" verdicts (C1, C2). A thread that toggles a flag between sleeps was never interleaved with a later reader. An idle poller's reads of a block
+Independent testing of the core found two silent "complete" verdicts. A thread that toggles a flag between sleeps was never interleaved with a later reader. An idle poller's reads of a block
 all seemed to happen before its free, because main had acquired the store of the last executed iteration.
 
 Both loops repeat their state, so they were disabled, and only a change of their objects enabled them. Now a thread that arrives at a read of an object that such a loop writes gives the loop one more iteration.

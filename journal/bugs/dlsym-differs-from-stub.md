@@ -1,6 +1,6 @@
 # dlsym returned another address than the function had
 
-- **Found by:** an independent tester of the fixes of memory errors.
+- **Found by:** independent testing of the fixes of memory errors.
 - **Symptom:** `dlsym(RTLD_DEFAULT, "backtrace") != backtrace`.
 - **Cause:** The program's relocations lead to [a stub](operands-of-direct-calls.md).
 - **Fix:** `dlsym` returns that stub, except for `RTLD_NEXT`, whose result depends on the caller.

@@ -1,6 +1,6 @@
 # Test cases were told apart only by their order
 
-**Found by** the second independent tester of the clients.
+**Found by** independent testing of the clients.
 
 **How it showed.** After a doctest suite with another case `push` was inserted, `test/push` named that one, and the unchanged bug was
 `fixed`.

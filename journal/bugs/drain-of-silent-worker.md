@@ -1,6 +1,6 @@
 # `drain` said "there is no worker" for a configured worker
 
-**Found by** the independent tester of the cluster's core (history 7).
+**Found by** independent testing of the cluster's core.
 
 **Symptom.** After a coordinator's restart, a silent worker could not be drained.
 

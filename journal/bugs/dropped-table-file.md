@@ -1,6 +1,6 @@
 # A storage node that had dropped a table file never recovered it
 
-**Found by** the independent tester of restores (restore 1).
+**Found by** independent testing of restores.
 
 **Symptom.** After one flipped bit in the MANIFEST, or a backup copied over its directory, a node was `healthy` without the objects of a run.
 With two such nodes, replacing the third disk lost the run.

@@ -1,6 +1,6 @@
 # A deleted run returned for good after an old store dropped a table file
 
-**Found by** a developer, by reading the [check of old stores](unchecked-old-store.md), and reproduced on a store built with `ldb`.
+**Found by** reading the [check of old stores](unchecked-old-store.md), and reproduced on a store built with `ldb`.
 
 **Symptom.** A local store of an earlier release had a damaged MANIFEST and no space for a salvage. The dropped table file held only a run's deletion.
 Commands warned and the file was kept, but the store became writable and was never salvaged, so `list` showed the run again.

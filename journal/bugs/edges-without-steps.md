@@ -1,6 +1,6 @@
 # Edges without a step hid races (core C7)
 
-- **Found by:** an independent tester of the core.
+- **Found by:** independent testing of the core.
 - **Symptom:** A race passed if both threads released one exception in between, or if one unmapped and the other mapped unrelated pages.
 - **Cause:** Both edges were services, so their other order had no schedule.
 - **Fix:** The release of a shared exception is a step. A mapping is ordered only after the unmapping of its own addresses; that edge, and

@@ -1,6 +1,6 @@
 # A worker parsed submitted ELF and DWARF data in its own process
 
-**Found by** a review of the sandbox's limits (K53).
+**Found by** a review of the sandbox's limits.
 
 **Symptom.** A program whose `.gnu_debugaltlink` names a FIFO blocked a worker's slot for good, because libdw opened that path. Any memory error or
 unbounded allocation in elfutils or the demangler would have hit the process that holds the worker's key.

@@ -1,6 +1,6 @@
 # An empty `allow_uninstrumented` pattern accepted all code
 
-**Found by** the independent tester of the clients and the operator's tools.
+**Found by** independent testing of the clients and the operator's tools.
 
 **How it showed.** `heddle_add_test(m ALLOW_UNINSTRUMENTED $<$<CONFIG:Debug>:libtrace.so>)` wrote `allow_uninstrumented = [""]` in other configurations. A lost
 update in an uninstrumented library was then "complete, no bugs".

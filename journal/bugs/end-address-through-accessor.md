@@ -1,6 +1,6 @@
 # An accessor's end address gave a false overflow
 
-**Found by** the independent tester of the fixes in the plugins and the CMake package. It was a regression of those fixes, and was not released.
+**Found by** independent testing of the fixes in the plugins and the CMake package. It was a regression of those fixes, and was not released.
 
 **How it showed.** `&table[length]` was a `buffer_overflow` if the accessor's parameter was short, an enumeration or a reference.
 

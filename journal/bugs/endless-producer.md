@@ -1,6 +1,6 @@
 # The consumers of an endless producer were cut
 
-- **Found by:** the independent tester of the fixes for long loops; a regression against c361bf4.
+- **Found by:** independent testing of the fixes for long loops; a regression against c361bf4.
 - **Symptom:** A correct test had a blocked schedule, `STEP:yields2`.
 - **Cause:** The extension of a loop without polls takes three quarters of `max_steps`, and its consumers had only the last quarter.
 - **Fix:** Once such a loop proves endless, the later steps count toward the limit of 16 times `max_steps`. That allows 21 steps per step of the

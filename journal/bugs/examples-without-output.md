@@ -1,6 +1,6 @@
 # A bug's example lacked its output or its deviations
 
-**Found by** the independent tester of the executors (finds 4 and 5).
+**Found by** independent testing of the executors.
 
 **How it showed.** After `--fail-fast`, a bug had no output. After one killed replay process, a complete report had no explanation of a stale read.
 

@@ -1,6 +1,6 @@
 # An exception about another file was `known`
 
-**Found by** the independent tester of the clients' fixes, as a regression of [an earlier fix](source-line-in-exception-text.md).
+**Found by** independent testing of the clients' fixes, as a regression of [an earlier fix](source-line-in-exception-text.md).
 
 **Symptom.** "cannot open disk/util.h" had the ID of "cannot open net/util.h".
 

@@ -1,6 +1,6 @@
 # One throw was many bugs
 
-**Found by** the tester of the clients' fixes.
+**Found by** testing of the clients' fixes.
 
 **How it showed.** A GoogleTest case that threw "interleaved record: aabbba" had 8 bugs, one per order.
 
@@ -14,7 +14,7 @@ in the host's table.
 
 **Test.** `test_throw_site_is_the_location`; `test_google_test_exceptions_are_grouped_by_their_throw_sites`.
 
-**Partly undone.** The tester of this fix showed that a new error text at a known `throw` vanished from the report. That is worse than several bugs for
+**Partly undone.** Testing of this fix showed that a new error text at a known `throw` vanished from the report. That is worse than several bugs for
 one cause, so the text is part of the location again.
 
 **Second fix.** No single schedule shows whether a text varies with the order or names another error, so the records keep the text. The verifier merges

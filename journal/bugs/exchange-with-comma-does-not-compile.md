@@ -1,6 +1,6 @@
 # Some compare-exchanges with a comma no longer compiled (partly open)
 
-- **Found by:** an independent tester of the fixes of memory errors.
+- **Found by:** independent testing of the fixes of memory errors.
 - **Symptom:** GCC rejected the builtin for an array, after `::`, in `decltype` before C++20, and in C with the comma in the first argument.
 - **Cause:** [An earlier fix](weak-exchange-with-commas.md) expands it to a lambda or a statement expression.
 - **Fix:** An array compiles again. The others need parentheses around the argument. The earlier fix stays, since a silently missed bug is worse than a compile error.

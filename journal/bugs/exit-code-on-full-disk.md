@@ -1,6 +1,6 @@
 # A new worker on a full disk exited with 2
 
-**Found by** the independent tester of the cluster's histories.
+**Found by** independent testing of the cluster's histories.
 
 **Symptom.** systemd restarts no node after exit code 2, so the worker would stay down after space was freed.
 

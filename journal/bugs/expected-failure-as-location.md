@@ -1,6 +1,6 @@
 # An expected failure was the location of a real one
 
-**Found by** the second independent tester of the clients.
+**Found by** independent testing of the clients.
 
 **How it showed.** In a doctest binary that ran as one program, a passing `should_fail` case gave its line and ID to each later failure, so
 a new bug was `known`. Catch2's `[!mayfail]` did the same.

@@ -1,6 +1,6 @@
 # An entry that the timer thread itself expires is a bug after any stall (open)
 
-- **Found by:** the independent tester of the core.
+- **Found by:** independent testing of the core.
 - **Symptom:** `put(1, 1); assert(get(1) == 1);` on a cache with a lifetime of 60 s, whose sweeper waits 100 s, has exit code 1 after a stall of 100 s. With a separate timer thread it is a timing assumption.
 - **Cause:** Run 2 of the control schedules calls a failure a bug if it needs only the woken thread to see the time.
 - **A failed attempt:** Without run 2, this test had exit code 0. But a lost update against such a sweeper went from a bug to `blocked`, and to exit code 0 if the lease had begun over 64 readings earlier.

@@ -1,6 +1,6 @@
 # A race with an expiry was still excused if the timer thread read the clock
 
-- **Found by:** the independent tester of the core.
+- **Found by:** independent testing of the core.
 - **Symptom:** The race of [race-with-expiry.md](race-with-expiry.md) had exit code 0 if the timer used `wait_for`, a timed wait or any other reading.
 - **Cause:** A binary search advanced the last N readings until the lease stayed valid. But a stall adds to the timer thread's clock offset, so advancing that thread,
   or its creator before the creation, makes the lease expire again. The search was not monotonic, and found no lease.

@@ -1,6 +1,6 @@
 # `sched_setparam` failed under an explicit policy
 
-**Found by** the independent tester of the fixes of the models.
+**Found by** independent testing of the fixes of the models.
 
 **How it showed.** The call failed for a priority that is valid under the policy of the thread's attributes.
 

@@ -1,6 +1,6 @@
 # The command of `export` tested another program, or was refused
 
-**Found by** the independent tester of the clients (finds 15 and 16).
+**Found by** independent testing of the clients.
 
 **How it showed.** The command loaded today's library in place of the stored one, and passed a stored bug. With accepted uninstrumented code, it exited with 2.
 

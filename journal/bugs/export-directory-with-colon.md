@@ -1,6 +1,6 @@
 # The command of `export` ignored a directory with a colon
 
-**Found by** the fourth independent tester of the clients.
+**Found by** independent testing of the clients.
 
 **How it showed.** After `export RUN export-12:30`, the printed command explored today's library, and passed a stored bug.
 

@@ -1,6 +1,6 @@
 # Without a free byte on a majority, a failed `delete` makes all runs unreadable
 
-**Found by** the independent tester of the cluster's histories.
+**Found by** independent testing of the cluster's histories.
 
 **Symptom.** `list` and `report` exit with 4 until space is added. Nothing is lost.
 

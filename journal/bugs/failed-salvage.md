@@ -1,6 +1,6 @@
 # A salvage copied nothing from a large store
 
-**Found by** the second independent tester of the cluster's histories (find 3).
+**Found by** independent testing of the cluster's histories.
 
 **Symptom.** After one flipped bit in the log of a local store of 480 MiB, `list` showed no run. A kill or a full disk during the
 salvage did the same to a small store.

@@ -1,6 +1,6 @@
-# Atomics did not order calls on files (verdicts F10, F11)
+# Atomics did not order calls on files
 
-- **Found by:** the independent tester of the verdicts.
+- **Found by:** independent testing of the verdicts.
 - **Symptom:** A reader that loaded a meta page from its mapping had a false race with `pwrite`. A read tore a write although a relaxed
   store had announced its end.
 - **Cause:** A write to mapped bytes released no clock. A write counted as in progress unless happens-before ordered it.

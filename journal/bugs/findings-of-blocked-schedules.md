@@ -1,6 +1,6 @@
 # A blocked schedule dropped its races
 
-- **Found by:** the independent tester of the clients, by reading.
+- **Found by:** independent testing of the clients, by reading.
 - **Symptom:** A program that raced and then called `fork`, or passed `max_steps` in its root, showed only the refusal or the limit.
 - **Cause:** A blocked record has a cause and no findings.
 - **Fix:** The cause names the kind and location of the first race or memory error that is not suppressed. Recording the schedule as explored with that

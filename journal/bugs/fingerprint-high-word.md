@@ -1,4 +1,4 @@
-# The fingerprint omitted the high half of a stored 16-byte value (K22)
+# The fingerprint omitted the high half of a stored 16-byte value
 
 - **Found by:** the design review.
 - **Symptom:** A program that stored a varying high half, and never loaded it, had no divergence.

@@ -1,6 +1,6 @@
 # A small old store stayed read-only although its salvage fitted
 
-**Found by** the independent tester of the storage fixes, as a regression of [an earlier fix](salvage-margin.md).
+**Found by** independent testing of the storage fixes, as a regression of [an earlier fix](salvage-margin.md).
 
 **Symptom.** A store of 2.6 MiB with a damaged MANIFEST listed two of three runs with 400 MiB free, and `delete` exited with 4.
 

@@ -1,6 +1,6 @@
 # A start on another cluster's directory merged that cluster
 
-**Found by** the independent tester of restores (restore 4).
+**Found by** independent testing of restores.
 
 **Symptom.** The other cluster's runs and drains appeared for good.
 

@@ -1,6 +1,6 @@
 # Full disks blocked the commands that free space
 
-**Found by** the independent tester of the operator's tools (operator 3, 4, 5 and 9).
+**Found by** independent testing of the operator's tools.
 
 **Symptom.** `cancel` never returned, and `delete` demanded it. After a restart no command worked. On one machine every command hung.
 `cluster status` said `healthy`.

@@ -1,6 +1,6 @@
 # A full `shared_cache_directory` blocked every program
 
-**Found by** the second independent tester of the cluster's core.
+**Found by** independent testing of the cluster's core.
 
 **Symptom.** The root was `blocked` with "No space left on device".
 

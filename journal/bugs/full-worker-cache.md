@@ -1,6 +1,6 @@
 # A worker with a small disk never evicted old programs
 
-**Found by** the independent tester of restores (restore 5).
+**Found by** independent testing of restores.
 
 **Symptom.** With 96 MiB of disk, the eleventh run and all later ones were blocked with "No space left on device", also after a restart.
 

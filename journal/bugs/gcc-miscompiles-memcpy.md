@@ -1,6 +1,6 @@
 # The GCC plugin miscompiled `memcpy` on a local variable
 
-**Found by** the independent tester of third-party code: mimalloc initialized a mutex with stale stack bytes.
+**Found by** independent testing of third-party code: mimalloc initialized a mutex with stale stack bytes.
 
 **Symptom.** At `-O2`, `long value = 0; memcpy(&value, bytes, size); return value;` returned 0. A real assertion vanished from
 one binary ("complete, no bugs"), and correct programs failed. Releases 27a20d6, f811b3c and c361bf4 have the fault.

@@ -1,6 +1,6 @@
 # A generator expression with a list gave an invalid suite file
 
-**Found by** the independent tester of the clients' fixes, as a regression of [an earlier fix](unescaped-generator-expression.md).
+**Found by** independent testing of the clients' fixes, as a regression of [an earlier fix](unescaped-generator-expression.md).
 
 **Symptom.** `ARGS $<$<CONFIG:Debug>:--level;2>` gave invalid TOML if the condition was false.
 

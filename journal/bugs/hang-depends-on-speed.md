@@ -1,6 +1,6 @@
 # Hangs depended on the machine's speed and on earlier schedules
 
-The independent tester of the executors found both (3 and 6), and gave two leads.
+Independent testing of the executors found both (3 and 6), and gave two leads.
 
 | Symptom | Cause | Fix |
 |---|---|---|

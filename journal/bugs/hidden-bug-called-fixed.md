@@ -1,6 +1,6 @@
 # `diff` called a bug `fixed` that another one hid
 
-**Found by** the fourth independent tester of the clients.
+**Found by** independent testing of the clients.
 
 **How it showed.** An unchanged race or use after free was `fixed` once a new one preceded it. After the first of two equal lines was fixed,
 the second was `fixed`. Spaces in an assertion made it `new`.

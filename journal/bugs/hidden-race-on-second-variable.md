@@ -1,6 +1,6 @@
 # `diff` called a race `fixed` that a race on two variables hid
 
-**Found by** the independent tester of the clients and the operator's tools. With a new race, it was a regression of fac8b87.
+**Found by** independent testing of the clients and the operator's tools. With a new race, it was a regression of fac8b87.
 
 **How it showed.** `bytes += 100` raced in both versions. The new one first called one helper for `calls` and for `bytes`, and the old race was `fixed`,
 whether the helper's race was new or known.

@@ -1,6 +1,6 @@
 # A worker whose disk hangs stalls a run with `--jobs`
 
-**Found by** the independent tester of the storage fixes.
+**Found by** independent testing of the storage fixes.
 
 **How it showed.** With `fsfreeze` on one worker's data directory, `run --jobs 1` had no schedule after 150 s, although another worker was idle. `cluster status` called
 the worker healthy. The run ended 3 s after the disk returned, and no answer was wrong.

@@ -1,6 +1,6 @@
 # inotify was refused by its number
 
-**Found by** the independent tester of the upstream tests, in 20 tests of libuv.
+**Found by** independent testing of the upstream tests, in 20 tests of libuv.
 
 **How it showed.** The blocked schedule's cause was "system call 294", although the manual promises the feature's name.
 

@@ -1,6 +1,6 @@
 # Ctrl-C during an outage did not say that the run continues
 
-**Found by** the independent tester of the cluster's histories, as a lead.
+**Found by** independent testing of the cluster's histories.
 
 **Symptom.** `run` printed "stopping the run" and "the cluster is unavailable", and exited with 4. The run went on after the outage.
 

@@ -1,6 +1,6 @@
-# Calls returned constants (public 7, K26)
+# Calls returned constants
 
-- **Found by:** the independent tester with public code, and an audit of every call with a constant result.
+- **Found by:** independent testing with public code, and an audit of every call with a constant result.
 - **Symptom:** Correct checks of `mallinfo2`, `getrusage` and `sigaltstack` failed.
 - **Cause:** The model had no state for them.
 - **Fix:** Now modelled: `mallinfo`, the times and size of `getrusage` and `times`, the uptime, the stack of `sigaltstack`, `SIOCOUTQ`,

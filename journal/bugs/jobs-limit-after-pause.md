@@ -1,6 +1,6 @@
 # A run kept more cores than `--jobs` after a worker's pause
 
-**Found by** the independent tester of the cluster's core (history 6).
+**Found by** independent testing of the cluster's core.
 
 **Symptom.** A run with `--jobs 1` kept two cores after its worker was silent for 8 s.
 

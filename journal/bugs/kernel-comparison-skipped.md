@@ -1,4 +1,4 @@
-# Parts of the comparison with the kernel are skipped on older kernels (K27)
+# Parts of the comparison with the kernel are skipped on older kernels
 
 - **Found by:** the review of the tests.
 - **Symptom:** Before Linux 7.3, tests/semantics/test_kernel_model.py skips four seeds and the comparison of holes, mappings and socket buffers.

@@ -1,4 +1,4 @@
-# Key Locker's handles and AMX's tile configuration had no race check (K14)
+# Key Locker's handles and AMX's tile configuration had no race check
 
 - **Found by:** a stated limit.
 - **Symptom:** The plugins emitted no check of these operands, so a race on them would pass on a CPU with these instructions.

@@ -1,6 +1,6 @@
 # A longer last member gave a false overflow beside a lambda
 
-**Found by** the independent tester of the fixes in the plugins and the CMake package. It was a regression of those fixes, and was not released.
+**Found by** independent testing of the fixes in the plugins and the CMake package. It was a regression of those fixes, and was not released.
 
 **How it showed.** With Clang, an access to a last member that is longer than its type was a `buffer_overflow` beside a lambda.
 

@@ -1,6 +1,6 @@
 # A late reading after a short stall was excused
 
-**Found by** the independent tester of the scheduler's fixes. It was a regression of those fixes, and was not released.
+**Found by** independent testing of the scheduler's fixes. It was a regression of those fixes, and was not released.
 
 **How it showed.** A check that failed after a stall of 1 ms and a late clock reading was a timing assumption.
 

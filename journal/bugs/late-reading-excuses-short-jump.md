@@ -1,6 +1,6 @@
 # A late reading excused every later stall or delay
 
-- **Found by:** an independent tester of the core.
+- **Found by:** independent testing of the core.
 - **Symptom:** A check that delays of 101 ms fail was a timing assumption if the late reading came first.
 - **Cause:** A late reading takes all of `max_stall`, and delays add up over the schedule.
 - **Fix:** One more replay shortens the delays until the schedule stays within `max_stall`. If the same check fails, that is a bug.

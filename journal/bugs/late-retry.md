@@ -1,6 +1,6 @@
 # A schedule that failed once stayed blocked until the deadline
 
-**Found by** a lead of an independent tester.
+**Found by** independent testing.
 
 **Symptom.** After a short fault of the only worker, a run that its deadline stopped reported a blocked prefix for a cause that had long ended.
 

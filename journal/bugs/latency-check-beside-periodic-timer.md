@@ -1,6 +1,6 @@
 # A latency check beside a periodic timer was a false bug
 
-**Found by** the independent tester of the fixes for controls and long loops. It was a regression of those fixes, and was not released.
+**Found by** independent testing of the fixes for controls and long loops. It was a regression of those fixes, and was not released.
 
 **How it showed.** A check that fails only after a long stall was a bug.
 

@@ -1,6 +1,6 @@
 # A leader that was cut off from storage stayed the leader
 
-**Found by** the independent tester of the cluster fixes, by reading, as a regression of [an earlier fix](cut-link-stalls-limited-run.md).
+**Found by** independent testing of the cluster fixes, by reading, as a regression of [an earlier fix](cut-link-stalls-limited-run.md).
 
 **Symptom.** With one worker drained and the other down, a stopped run was not sealed until the leader's links returned.
 The same happened with all workers down, which was no regression.

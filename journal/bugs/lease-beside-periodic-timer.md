@@ -1,6 +1,6 @@
 # A lease beside a periodic timer was a false bug
 
-- **Found by:** the independent tester of the fixes for controls; a regression against c361bf4.
+- **Found by:** independent testing of the fixes for controls; a regression against c361bf4.
 - **Symptom:** Main takes a 5 s lease and checks it at once. A 10 s ticker wakes a sweeper that expires it. 14 of the 30 failing schedules were bugs.
 - **Cause:** Run 3 shows each stall's time from the start of its own wait. If that wait starts after main's reading, as a second tick or a
   ticker that has not started does, the lease still expires.

@@ -1,6 +1,6 @@
 # `delete` freed no space on a small disk after an upgrade
 
-**Found by** the independent tester of the storage fixes (find 1).
+**Found by** independent testing of the storage fixes.
 
 **Symptom.** On a store of c361bf4 with 60 of 256 MiB free, deleting runs freed nothing.
 

@@ -1,6 +1,6 @@
 # Allocations and frees inside libstdc++ raced with nothing
 
-**Found by** independent testers of the core.
+**Found by** independent testing of the core.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Missed and false races through libstdc++ and libc++
 
-**Found by** an independent tester of the core. Each test is in tests/regressions.
+**Found by** independent testing of the core. Each test is in tests/regressions.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # As root, a submission tested another library than the program loads
 
-**Found by** the fourth independent tester of the cluster (find 1). The fixes of submission-outside-sandbox.md caused it.
+**Found by** independent testing of the cluster. The fixes of submission-outside-sandbox.md caused it.
 
 **Symptom.** With a library in another user's private directory, the run used the next one on the search path, and missed a bug.
 

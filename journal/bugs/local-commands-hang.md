@@ -1,6 +1,6 @@
 # A damaged table file or a removed data directory hung local commands
 
-**Found by** the independent tester of the operator's tools (operator 6), and the independent tester of the clients (a lead).
+**Found by** independent testing of the operator's tools, and independent testing of the clients.
 
 **Symptom.** `run` and then `list` never returned. The cause was only in the log.
 

@@ -1,6 +1,6 @@
 # A waiting loop that logs was no spin
 
-**Found by** the independent tester of the fixes of the models.
+**Found by** independent testing of the fixes of the models.
 
 **How it showed.** A hang beside such a loop was `blocked`.
 

@@ -1,6 +1,6 @@
 # An exception whose text differed only after 200 characters was `known`
 
-**Found by** the independent tester of the clients and the operator's tools.
+**Found by** independent testing of the clients and the operator's tools.
 
 **How it showed.** A higher bound reached a second text of one `throw`. The report did not list it, and the bug stayed `known`.
 
@@ -8,7 +8,7 @@
 
 **Fix.** The location of a longer text ends with its hash. The bug's ID is unchanged.
 
-Its tester found that a schedule-dependent text then gave a message of 99,519 bytes, so a message lists at most 20 further texts.
+Testing it found that a schedule-dependent text then gave a message of 99,519 bytes, so a message lists at most 20 further texts.
 
 The runtime also kept only 1,024 bytes of one write, up to the first empty line. It now keeps 16 KiB across writes, and a hash of the rest without its digits.
 

@@ -1,6 +1,6 @@
 # Long finite loops lost switch points, partly under a plain "complete"
 
-Known as K11 and K12. The independent tester of the verdicts showed that a loop of 100,000 increments hid a bug of one preemption, and that the verdict named no limit.
+Independent testing of the verdicts showed that a loop of 100,000 increments hid a bug of one preemption, and that the verdict named no limit.
 
 The starvation check did not set the flag of the loop limit, and neither did the refusal to offer ineffective yields late in a schedule. Both do now, and `max_loop_iterations`
 lifts the starvation period and the limit of yields, so the named setting helps. A loop without polls is extended up to three quarters of `max_steps` instead of a sixteenth, which finds the bug.

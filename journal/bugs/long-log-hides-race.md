@@ -1,6 +1,6 @@
 # A long log hid races
 
-**Found by** the independent tester of the fixes of the models.
+**Found by** independent testing of the fixes of the models.
 
 **How it showed.** A race passed if one of its threads had written a long log to a stream.
 

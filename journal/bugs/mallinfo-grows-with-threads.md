@@ -1,6 +1,6 @@
 # `mallinfo2` grew with each thread
 
-**Found by** the independent tester of the fixes of the models.
+**Found by** independent testing of the fixes of the models.
 
 **How it showed.** A correct check of the heap's balance failed.
 

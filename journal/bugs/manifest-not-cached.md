@@ -1,6 +1,6 @@
 # A run stalled while only lagging storage nodes were up
 
-**Found by** the fault scenario `wipe_storage_node_while_peer_lags` (K47). Commit b434bb5 had changed its workload to avoid the hang.
+**Found by** the fault scenario `wipe_storage_node_while_peer_lags`. Commit b434bb5 had changed its workload to avoid the hang.
 
 **Symptom.** A worker could not continue a resumed run whose programs it had just executed.
 

@@ -1,6 +1,6 @@
-# mremap never grew in place, and private pages missed writes (verdicts F17, K26)
+# mremap never grew in place, and private pages missed writes
 
-- **Found by:** the independent tester of the verdicts.
+- **Found by:** independent testing of the verdicts.
 - **Symptom:** Assertions that hold on Linux failed.
 - **Cause:** `mremap` without `MREMAP_MAYMOVE` always returned `ENOMEM`. A writable private mapping is a copy.
 - **Fix:** `mremap` maps the extension if its addresses are free. When a call changes the file, a private page with other bytes has been

@@ -1,4 +1,4 @@
-# Pages that another thread had unmapped were never reused (K5)
+# Pages that another thread had unmapped were never reused
 
 - **Found by:** a limit of the fix in [mapping-reuse.md](mapping-reuse.md).
 - **Symptom:** A comparison of a new mapping's address with that of one which another thread had unmapped never held.

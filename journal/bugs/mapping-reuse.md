@@ -1,6 +1,6 @@
 # munmap hid a race, and mappings had no ABA
 
-- **Found by:** an independent tester of the core.
+- **Found by:** independent testing of the core.
 - **Symptom:** A race passed if one thread unmapped pages and the other then mapped the same addresses. A cache that compared the address of a mapping passed.
 - **Cause:** The edge from `munmap` to `mmap` had no step, so its other order had no schedule. Plain anonymous mappings always got new addresses.
 - **Fix:** `munmap` is a step once a thread exists. A thread's `mmap` of the size that it last unmapped offers those pages as the deviation `reuse0`, three times per thread.

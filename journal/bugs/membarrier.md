@@ -1,6 +1,6 @@
 # `membarrier` hid a use after free (core C3)
 
-- **Found by:** an independent tester of the core.
+- **Found by:** independent testing of the core.
 - **Symptom:** An RCU reader that used its pointer after its critical section, or had none, gave "complete, no bugs" at any bound.
 - **Cause:** The barrier acquired each thread's present clock. That includes the plain accesses after the thread's last visible operation, which have
   run only because threads do not switch within a step.

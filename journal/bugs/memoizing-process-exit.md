@@ -1,6 +1,6 @@
 # The memoizing process exited with 125 in a LevelDB test
 
-**Found by** a run of LevelDB's tests, in 33 of 764 schedules (K44; cache-budget.md).
+**Found by** a run of LevelDB's tests, in 33 of 764 schedules (cache-budget.md).
 
 **State.** Never reproduced. The presumed cause, a schedule larger than the cache, is fixed. A recurrence changes no record, since `AutoExecutor` replays that schedule.
 

@@ -1,6 +1,6 @@
 # A `memset` of adjacent members gave a false overflow
 
-**Found by** the independent tester of the fixes in the plugins and the CMake package. It was a regression of those fixes, and was not released.
+**Found by** independent testing of the fixes in the plugins and the CMake package. It was a regression of those fixes, and was not released.
 
 **How it showed.** It was a `buffer_overflow` if its size was in a variable.
 

@@ -1,4 +1,4 @@
-# Three results that mix `seq_cst` with weaker orders were missed (K9)
+# Three results that mix `seq_cst` with weaker orders were missed
 
 - **Found by:** the axiomatic model of the litmus tests.
 - **Symptom:** `x=1 FENCE y=1 / y Z=1 X`, `x=1 FENCE y=1 / z=1 Z FENCE y x` and `X=1 y=1 / y X / y X` never read the old `x` behind the flag.

@@ -1,6 +1,6 @@
 # A moved node's key stayed valid on its former host
 
-**Found by** the independent tester of operation (operator 10). The first fix removed only the bundle's copy.
+**Found by** independent testing of operation. The first fix removed only the bundle's copy.
 
 **Cause.** A move issued no new key, and nothing could refuse a single certificate.
 

@@ -1,6 +1,6 @@
 # `munmap` of an alias raced with nothing
 
-**Found by** the independent tester of the fixes of the models.
+**Found by** independent testing of the fixes of the models.
 
 **How it showed.** An access that was unordered with the `munmap` of its mapping passed, if the page had another mapping.
 

@@ -1,6 +1,6 @@
 # `diff` called an assertion `fixed` that `NDEBUG` had removed
 
-**Found by** the fourth independent tester of the clients.
+**Found by** independent testing of the clients.
 
 **How it showed.** One file got `-DNDEBUG` while another still called `assert`, and its failed assertion was `fixed`. So was an `abort` under `#ifndef
 NDEBUG`.

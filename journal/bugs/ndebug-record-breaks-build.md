@@ -1,6 +1,6 @@
 # The record of `NDEBUG` broke some builds
 
-**Found by** the independent tester of the clients' fixes, as a regression of [an earlier fix](ndebug-called-fixed.md).
+**Found by** independent testing of the clients' fixes, as a regression of [an earlier fix](ndebug-called-fixed.md).
 
 **Symptom.** Compilation failed with Clang's `-fno-gnu-inline-asm`, and where a file changes `NDEBUG` and includes `<assert.h>` again inside a class,
 a `constexpr` function or a C89 function.

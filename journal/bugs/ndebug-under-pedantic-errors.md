@@ -1,6 +1,6 @@
 # With Clang and `-pedantic-errors`, an assertion that `NDEBUG` removed was `fixed`
 
-**Found by** the independent tester of the clients and the operator's tools, as a regression of [an earlier fix](ndebug-record-breaks-build.md).
+**Found by** independent testing of the clients and the operator's tools, as a regression of [an earlier fix](ndebug-record-breaks-build.md).
 
 **How it showed.** One file gained `-DNDEBUG`, and `diff` called its failed assertion `fixed`.
 

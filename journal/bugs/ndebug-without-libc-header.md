@@ -1,6 +1,6 @@
 # `diff` calls a check `fixed` that `NDEBUG` removes from a file without a libc header
 
-**Found by** the independent tester of the last repairs.
+**Found by** independent testing of the last repairs.
 
 **How it showed.** A file that included only `<stdatomic.h>` gained `-DNDEBUG`, which removed its own check, and `diff` called the bug `fixed`.
 

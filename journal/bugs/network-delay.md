@@ -1,4 +1,4 @@
-# TCP data always arrives at once (K17, open)
+# TCP data always arrives at once (open)
 
 - **Found by:** the review of the manual's limits.
 - **Symptom:** A test passes that reads a sent byte without waiting for it, or writes before a reset can have arrived.

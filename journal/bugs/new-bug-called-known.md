@@ -1,6 +1,6 @@
 # A new bug was called `known`
 
-**Found by** the independent tester of the clients (finds 7 and 8), and the review of the manual (K29).
+**Found by** independent testing of the clients, and the review of the manual.
 
 **How it showed.** Two exceptions of a GoogleTest case shared the location `unknown file` and one ID. So did races in two overloads, and races in a source
 that the compiler could not read.

@@ -1,4 +1,4 @@
-# Old stores were no candidates for a stale read (K10)
+# Old stores were no candidates for a stale read
 
 - **Found by:** the review of the manual's limits.
 - **Symptom:** After 20 stores to a word, a load of its half never returned the second value.

@@ -1,6 +1,6 @@
 # One storage node of another release failed the majority
 
-**Found by** the independent tester of restores (restore 6).
+**Found by** independent testing of restores.
 
 **Symptom.** Submissions and a waiting `run` exited with 4, and no run was sealed.
 

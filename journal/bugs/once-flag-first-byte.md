@@ -1,4 +1,4 @@
-# A race on the first byte of a once flag passed (K16)
+# A race on the first byte of a once flag passed
 
 - **Found by:** a code review.
 - **Symptom:** No finding for a plain write that was unordered with `pthread_once`.

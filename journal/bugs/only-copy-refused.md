@@ -1,6 +1,6 @@
 # An upgraded cluster refused its only good directory
 
-**Found by** the independent tester of the storage fixes, as a regression of [an earlier fix](unmarked-foreign-store.md).
+**Found by** independent testing of the storage fixes, as a regression of [an earlier fix](unmarked-foreign-store.md).
 
 **Symptom.** One storage node had missed every run, and another lost its disk. After the upgrade, the third exited with "belongs to another cluster".
 Following the message's advice lost the runs.

@@ -1,6 +1,6 @@
 # With `memory.oom.group`, a test kills its worker
 
-**Found by** the review of the manual (K43).
+**Found by** the review of the manual.
 
 **Cause.** The kernel kills every process in the victim's control group, and tests share the worker's. No stored result is lost.
 

@@ -1,6 +1,6 @@
-# Races through setjmp, dlsym and functions of the C++ library passed (K8)
+# Races through setjmp, dlsym and functions of the C++ library passed
 
-- **Found by:** a stated limit, and an independent tester of the core (the C++ library).
+- **Found by:** a stated limit, and independent testing of the core (the C++ library).
 - **Symptom:** No race on a `jmp_buf`, the registers of a `ucontext_t`, the name of `dlsym`, the buffer of `backtrace`, a stream's state flags, the `error_code` of a
   `std::filesystem` call, or the operands of floating-point `to_chars` and `from_chars`.
 - **Cause:** The C functions return twice or inspect their caller, so a wrapper's frame would change them. The C++ functions are in the uninstrumented library.

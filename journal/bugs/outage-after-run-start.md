@@ -1,6 +1,6 @@
 # `run` exited with 4 if an outage began just after "started run"
 
-**Found by** the independent tester of the cluster's core (history 4 and two of its leads).
+**Found by** independent testing of the cluster's core.
 
 **Symptom.** `run` gave up after 10 s of an outage, while its run went on.
 

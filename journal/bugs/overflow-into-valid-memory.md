@@ -1,6 +1,6 @@
-# Overflows that end in valid memory pass (K7, open)
+# Overflows that end in valid memory pass (open)
 
-- **Found by:** a stated limit, which the independent tester of the verdicts confirmed.
+- **Found by:** a stated limit, which independent testing of the verdicts confirmed.
 - **Symptom:** "Complete, no bugs" for the first column of the table.
 - **Why no check of an access can find them:** each makes the same access as a valid program.
 

@@ -1,6 +1,6 @@
 # A run never ended once storage refused one of its chunks
 
-**Found by** the independent tester of the cluster's core (history 1), and by the code review.
+**Found by** independent testing of the cluster's core, and by the code review.
 
 **Symptom.** With 1,100 races and 16 KiB of output, a run stayed at 0 schedules, and its workers were `faulty` for other runs too.
 

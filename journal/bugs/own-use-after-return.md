@@ -1,4 +1,4 @@
-# A thread's use of its own variable after the return passed (K3)
+# A thread's use of its own variable after the return passed
 
 - **Found by:** a stated limit, with an expected failure.
 - **Symptom:** `publish_variable(); *pointer` was "complete, no bugs" unless the function was inlined.

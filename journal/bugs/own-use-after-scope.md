@@ -1,4 +1,4 @@
-# A thread's use of its own variable after the scope passed (K3)
+# A thread's use of its own variable after the scope passed
 
 - **Found by:** a stated limit, with an expected failure.
 - **Symptom:** `{ int value; pointer = &value; } *pointer` was "complete, no bugs" unless another thread made the access.
@@ -15,5 +15,5 @@
 - **Tests:** `same_thread` and `test_exactly_the_late_uses_of_the_owner_are_reported` in `tests/semantics/test_variable_lifetimes.py`.
 
 Three examples, each run once for 15 s at bound 1 on a loaded machine, had no bug and no replayed schedule. Their CPU time per schedule, before and after all
-of this round's memory checks but the unlimited offers, was 28 and 30 ms (`block_cache`), 9.2 and 6.1 ms (`ordered_index`), and 4.0 and 5.5 ms (`async_logger`).
+of this release's memory checks but the unlimited offers, was 28 and 30 ms (`block_cache`), 9.2 and 6.1 ms (`ordered_index`), and 4.0 and 5.5 ms (`async_logger`).
 The runs covered different numbers of schedules, so these are rough.

@@ -1,6 +1,6 @@
 # One worker's past fault made every pending prefix `blocked`
 
-**Found by** the independent tester of the cluster's core (history 3), and by the code review.
+**Found by** independent testing of the cluster's core, and by the code review.
 
 **Symptom.** After one of two workers had failed on the root, a run that its deadline stopped listed all unexplored prefixes as `blocked`. So did later runs with that baseline.
 
@@ -16,5 +16,5 @@ listings agree with the report. Sets of earlier releases count as marked, and re
 **Tests.** `RecoveryTest.OneFaultyWorkerLeavesUnexploredPrefixesPending` and `ARootThatNoWorkerCanReplayBlocksItsDescendantsUntilAResume`.
 The verifier's property test now draws both states.
 
-**The tester's script no longer sets up its fault.** It renames the worker's cache directory, which the worker now [creates again](removed-worker-directory.md),
+**The independent test's script no longer sets up its fault.** It renames the worker's cache directory, which the worker now [creates again](removed-worker-directory.md),
 so renaming it back fails with "Directory not empty". The first test above has another trigger: one worker fails every schedule, and the test asserts that it did.

@@ -1,6 +1,6 @@
-# pmr resources had no races, and locales false ones (verdicts F13, public 6)
+# pmr resources had no races, and locales false ones
 
-- **Found by:** the independent tester of the verdicts, and the independent tester with public code.
+- **Found by:** independent testing of the verdicts, and independent testing with public code.
 - **Symptom:** Two threads shared a `monotonic_buffer_resource` without a finding. The deletion of a shared facet raced with its last use.
 - **Cause:** These functions are in the uninstrumented C++ library.
 - **Fix:** The runtime patches the relocations and the virtual table that lead to them, in libstdc++ and libc++. A call on an unsynchronized

@@ -1,6 +1,6 @@
 # `diff` called a present bug `fixed`
 
-**Found by** the independent tester of the clients (finds 9, 10, 19 and 21), and the independent code review.
+**Found by** independent testing of the clients, and the independent code review.
 
 **How it showed.** A bug was `fixed` after another optimization level, a new member of a global structure, `allow_uninstrumented` or a lower `max_steps`.
 

@@ -1,6 +1,6 @@
 # Writing a private mapping back was refused
 
-**Found by** the independent tester of the fixes of the models.
+**Found by** independent testing of the fixes of the models.
 
 **How it showed.** A schedule that writes a private mapping to its own file was `blocked`.
 

@@ -1,4 +1,4 @@
-# fxsave and its relatives had no race check (K14)
+# fxsave and its relatives had no race check
 
 - **Found by:** a stated limit, with an expected failure.
 - **Symptom:** Two threads saved their state to one buffer without a finding.

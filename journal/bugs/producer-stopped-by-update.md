@@ -1,6 +1,6 @@
 # A producer that an update stops was blocked
 
-**Found by** the independent tester of the fixes for controls and long loops. It was a regression of those fixes, and was not released.
+**Found by** independent testing of the fixes for controls and long loops. It was a regression of those fixes, and was not released.
 
 **How it showed.** A correct test was `blocked` because its consumers passed `max_steps`.
 

@@ -1,6 +1,6 @@
 # A known race was `new` at a lower bound
 
-**Found by** the independent tester of the clients' fixes, as a regression of [an earlier fix](race-id-depends-on-order.md).
+**Found by** independent testing of the clients' fixes, as a regression of [an earlier fix](race-id-depends-on-order.md).
 
 **Symptom.** One line raced on two variables at bound 1, and on one at bound 0. `diff` of the same binary gave `new` and `unverified`.
 

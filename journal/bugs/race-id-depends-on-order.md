@@ -1,6 +1,6 @@
 # The ID of a race on several variables depended on their order
 
-**Found by** the independent code review, as a lead. A new test of hidden-race-on-second-variable.md confirmed it.
+**Found by** the independent code review. A new test of hidden-race-on-second-variable.md confirmed it.
 
 **How it showed.** One line raced on two global variables. After two calls of its function were swapped, the bug was `new`.
 

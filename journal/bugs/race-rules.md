@@ -1,6 +1,6 @@
 # A `race:` rule hid more than races in its own frames
 
-**Found by** the independent tester of the clients (finds 2 and 17).
+**Found by** independent testing of the clients.
 
 **How it showed.** `race:append_entry` also hid a heap overflow in that function, and `race:start` hid every race of the main thread. Both runs exited with 0.
 

@@ -1,6 +1,6 @@
 # A race with the expiry of a lease was a timing assumption
 
-- **Found by:** the independent testers of the fixes for controls.
+- **Found by:** independent testing of the fixes for controls.
 - **Symptom:** A timer wakes a sweeper, which resets `count` once a lease has expired. `renew_lease(); ++count; assert(++count == 2);` had exit code 0.
   So had a race with a second sweep whose deadline comes from a reading in the first.
 - **Cause:** Runs 3 and 4 show the time before the reading that begins the lease. The sweep is then skipped, so they pass whatever it does.

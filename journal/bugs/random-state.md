@@ -1,6 +1,6 @@
-# Threads shared the state of rand and drand48 unseen (K8)
+# Threads shared the state of rand and drand48 unseen
 
-- **Found by:** an independent tester of the core.
+- **Found by:** independent testing of the core.
 - **Symptom:** Two threads that each called `srand` and then `rand` always got their own sequence. Concurrent calls of `drand48` had no race.
 - **Cause:** The state is in libc, and the calls were neither steps nor checked accesses.
 - **Fix:** glibc locks `rand`, so it has no race; a thread's first draw after its own seed is a step. Making every draw one would multiply the schedules

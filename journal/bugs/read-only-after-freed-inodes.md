@@ -1,6 +1,6 @@
 # A storage node stayed read-only after inodes were freed
 
-**Found by** the independent tester of the cluster fixes, by reading, as a regression of [an earlier fix](failed-deletion-blocks-reads.md).
+**Found by** independent testing of the cluster fixes, by reading, as a regression of [an earlier fix](failed-deletion-blocks-reads.md).
 
 **Symptom.** A node that had started without a free inode refused all writes until its next restart, although inodes were free again.
 So did a node that runs as root, after a deletion that freed only blocks within ext4's reserve for root.

@@ -1,6 +1,6 @@
 # Two readers that back off gave a false hang (core C5)
 
-- **Found by:** an independent tester of the core.
+- **Found by:** independent testing of the core.
 - **Symptom:** The writer of a read-write spin lock never saw a reader count of 0, and the schedule passed `max_steps`.
 - **Cause:** A reader's spin is first detected at its load of the writer's flag, so it was always disabled with the count raised. The two readers enable
   each other, so the rule that advances obstructing loops when no thread is enabled never applied.

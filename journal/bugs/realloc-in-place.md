@@ -1,6 +1,6 @@
-# A stale pointer across a small realloc stayed valid (verdicts F16)
+# A stale pointer across a small realloc stayed valid
 
-- **Found by:** the independent tester of the verdicts.
+- **Found by:** independent testing of the verdicts.
 - **Symptom:** No finding after growth from 1,000 to 1,008 bytes.
 - **Cause:** `realloc` kept the address within a size class.
 - **Fix:** It moves the block. Without a limit, an array that grows by single elements would take quadratic time, so a thread resizes in

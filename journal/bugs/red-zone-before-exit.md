@@ -1,6 +1,6 @@
 # An array had no red zone before `exit`
 
-**Found by** the independent tester of the fixes of the memory checks.
+**Found by** independent testing of the fixes of the memory checks.
 
 **How it showed.** An overflow of a local array passed in a function that ends with `exit`.
 

@@ -1,6 +1,6 @@
 # A refused `resume` hid a run from the release that can execute it
 
-**Found by** the independent tester of the operator's tools (operator 7).
+**Found by** independent testing of the operator's tools.
 
 **Symptom.** After the refusal, f811b3c said "there is no run".
 

@@ -1,6 +1,6 @@
-# Registers outside the context crossed segments (executor 1, 2, 8, 12 and K28)
+# Registers outside the context crossed segments
 
-- **Found by:** the independent tester of the executors, and a code review for MMX.
+- **Found by:** independent testing of the executors, and a code review for MMX.
 - **Symptom:** A `long double` across an inline fence hid an assertion from `auto`. A fallback leaked x87 values into later schedules. An
   inline `syscall` destroyed ymm and x87 values, and a step MMX values. `fegetenv` differed between the executors.
 - **Cause:** Only the general and ymm registers were cleared at the start of a segment, and only some requests saved the others.

@@ -1,6 +1,6 @@
 # A relative `LD_LIBRARY_PATH` selected another library
 
-**Found by** the second independent tester of the clients.
+**Found by** independent testing of the clients.
 
 **How it showed.** `LD_LIBRARY_PATH=lib heddle run suite/suite.toml` tested `suite/lib`, and passed although the native test failed.
 

@@ -1,6 +1,6 @@
 # Relocking a private mutex removed a stale read
 
-- **Found by:** the developer of the models, by reading.
+- **Found by:** reading the models.
 - **Symptom:** A `seq_cst` payload behind a relaxed flag passed if the reader used one mutex before and after its load of the flag.
 - **Cause:** A lock that changed the thread's clock ordered the thread in the total order. The thread's own unlock publishes a newer own component, so
   the next lock counted as such a change.

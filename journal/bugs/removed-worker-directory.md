@@ -1,6 +1,6 @@
 # A worker whose data directory was removed executed nothing
 
-**Found by** the fourth independent tester of the cluster (find 5).
+**Found by** independent testing of the cluster.
 
 **Cause.** It created its cache directory again, but not the parent.
 

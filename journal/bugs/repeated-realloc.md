@@ -1,4 +1,4 @@
-# A stale pointer across a block's repeated realloc passes after 4 MiB of moves (K6, open)
+# A stale pointer across a block's repeated realloc passes after 4 MiB of moves (open)
 
 - **Found by:** a limit of the fix in [realloc-in-place.md](realloc-in-place.md).
 - **Cause:** After that budget, a block moves only once per size class.

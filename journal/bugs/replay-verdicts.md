@@ -1,6 +1,6 @@
 # A replay gave another verdict than the run
 
-**Found by** the independent code review (find 6), and the independent tester of the clients (K31, K33 and K37).
+**Found by** the independent code review, and independent testing of the clients.
 
 **How it showed.** `replay` exited with 0 or 1 for a blocked prefix. The HTML report drew a diverged replay as valid. A delayed store showed the newest value.
 The command of a sampled bug had 463,725 bytes, and that of an exported page a relative path.

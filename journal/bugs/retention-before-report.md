@@ -1,6 +1,6 @@
 # `retention_disk_mib` deleted a run before its client had the report
 
-**Found by** the independent tester of the cluster's histories, as a lead.
+**Found by** independent testing of the cluster's histories.
 
 **Cause.** Only the newest sealed run was exempt. Of two runs that ended together, one could be deleted within 0.5 s of its seal.
 

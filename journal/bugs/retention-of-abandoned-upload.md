@@ -1,6 +1,6 @@
 # An abandoned upload made retention delete runs
 
-**Found by** the independent tester of the storage fixes (find 2). The fix in retention-of-shared-files.md caused it.
+**Found by** independent testing of the storage fixes. The fix in retention-of-shared-files.md caused it.
 
 **Symptom.** After a client was killed 40 MiB into an upload, a limit of 24 MiB deleted 3 of 4 runs that took 5 MiB.
 

@@ -1,6 +1,6 @@
 # `retention_disk_mib` deleted runs far below the limit
 
-**Found by** the independent tester of the operator's tools (operator 1), and the independent tester of the cluster's histories (history 2).
+**Found by** independent testing of the operator's tools, and independent testing of the cluster's histories.
 
 **Symptom.** 9 of 12 runs were deleted while the nodes held a third of the limit.
 

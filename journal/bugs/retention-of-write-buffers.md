@@ -1,6 +1,6 @@
 # Retention counted write buffers uncompressed
 
-**Found by** the independent tester of the storage fixes, by reading.
+**Found by** independent testing of the storage fixes, by reading.
 
 **Symptom.** Near `retention_disk_mib`, a run could be deleted although the next flush would have put the node below the limit.
 

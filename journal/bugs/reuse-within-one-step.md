@@ -1,6 +1,6 @@
-# A stale pointer to a block that is reused within one step passes (K6, open)
+# A stale pointer to a block that is reused within one step passes (open)
 
-- **Found by:** a stated limit, which an independent tester of the core confirmed.
+- **Found by:** a stated limit, which independent testing of the core confirmed.
 - **Symptom:** No finding if a block is allocated, freed and reused with no visible operation between, and the old pointer is then used.
 - **Cause:** Only a block that outlives its segment counts for the suspension of reuse.
 

@@ -1,6 +1,6 @@
 # `cluster init` reported a revocation, but the key stayed valid
 
-**Found by** the independent tester of the storage fixes, as a regression of [an earlier fix](revocation-follows-bundles.md).
+**Found by** independent testing of the storage fixes, as a regression of [an earlier fix](revocation-follows-bundles.md).
 
 **Symptom.** After `cluster rotate` by an earlier release, a moved worker kept the key that its former host had.
 

@@ -1,6 +1,6 @@
 # `cluster init` revoked the wrong keys, or none
 
-**Found by** the independent tester of the [revocation](moved-node-key.md).
+**Found by** independent testing of the [revocation](moved-node-key.md).
 
 **Symptom.** A copy of a bundle below `hosts/` got its live keys revoked. A removed bundle left a moved node's key valid.
 

@@ -1,6 +1,6 @@
 # A suppression missed an inlined method
 
-**Found by** the fourth independent tester of the clients.
+**Found by** independent testing of the clients.
 
 **How it showed.** `race:Seqlock::read_value` had no effect under GCC at `-O2` if the class was in an unnamed namespace.
 

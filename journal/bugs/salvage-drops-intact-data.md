@@ -1,6 +1,6 @@
 # A salvage dropped intact runs, and its lost chunks failed every later baseline
 
-**Found by** the fourth independent tester of the cluster (finds 3 and 4).
+**Found by** independent testing of the cluster.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A needless salvage that did not fit locked an intact store
 
-**Found by** the independent tester of the operator's tools.
+**Found by** independent testing of the operator's tools.
 
 **Symptom.** With slightly more than twice the store's size free, every command exited with 4.
 

@@ -1,6 +1,6 @@
 # A salvage of compressible data did not fit, and locked the store
 
-**Found by** the independent tester of the storage fixes, as a risk of [the smaller margin](fitting-salvage-skipped.md).
+**Found by** independent testing of the storage fixes, as a risk of [the smaller margin](fitting-salvage-skipped.md).
 
 **Symptom.** An old store of 3.4 MiB with a dropped table file and 150 MiB of compressible input had 34 MiB free above the reserve.
 Every command exited with 4 until there was more space. Nothing was lost.

@@ -1,6 +1,6 @@
 # GCC missed the use of a loop's variable through a saved local pointer (partly open)
 
-- **Found by:** an independent tester of the fixes of memory errors.
+- **Found by:** independent testing of the fixes of memory errors.
 - **Symptom:** The use after the loop, or in the next iteration, passed.
 - **Cause:** GCC has no statement for the start of a scope. A mention after its end moves the start to the loop head, which precedes the exit.
 - **Fix:** Before any optimization, the plugin finds the variables whose address a pointer variable carries into the next iteration after the end of the scope.

@@ -1,6 +1,6 @@
 # Clang gave some variables no scope
 
-- **Found by:** an independent tester of the core.
+- **Found by:** independent testing of the core.
 - **Symptom:** With Clang, the use of a compound literal after its block passed. So did that of a variable whose declaration a `goto` or `switch` bypasses.
 - **Cause:** Clang's front end emits no lifetime markers for them.
 - **Fix:** Before any optimization, the lexical blocks of the debug information are still exact. A scope starts at each mention of the variable, and ends

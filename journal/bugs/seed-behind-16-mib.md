@@ -1,6 +1,6 @@
 # A seed behind 16 MiB of static data gave a false "complete"
 
-**Found by** the independent tester of the clients' fixes, as a remainder of the seed on main's stack.
+**Found by** independent testing of the clients' fixes, as a remainder of the seed on main's stack.
 
 **How it showed.** A nondeterministic test stored its seed behind a 17 MiB table. `auto` reported "complete", and `replay` a divergence.
 
@@ -11,7 +11,7 @@ If swapping or the page cache makes the processes differ, all schedules are repl
 
 **Cost.** One pass over the resident memory beyond 16 MiB when an executor starts.
 
-**Open.** `mincore` stops at an unmapped page. The first form of the fix then read all of that 16 MiB batch, at one signal per unmapped page, and its tester's
+**Open.** `mincore` stops at an unmapped page. The first form of the fix then read all of that 16 MiB batch, at one signal per unmapped page, and the independent test's
 program with a hole of 8,000 MiB took 27 s instead of 0.2 s. So the rest of such a batch is omitted again.
 
 **Test.** The case of `test_seed_of_main_is_a_divergence` with a table of 512 MiB. The case behind a hole is an expected failure.

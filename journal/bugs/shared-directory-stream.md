@@ -1,6 +1,6 @@
-# Unordered calls of readdir on one DIR passed (K8)
+# Unordered calls of readdir on one DIR passed
 
-- **Found by:** a lead of an independent tester.
+- **Found by:** independent testing.
 - **Symptom:** Two threads listed one stream without a lock, and without a finding.
 - **Cause:** Each call was a read of the stream, although it may overwrite the entry that another call has returned.
 - **Fix:** It is a write.

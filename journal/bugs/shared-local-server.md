@@ -1,6 +1,6 @@
 # The end of one local command disturbed others
 
-**Found by** the independent tester of the clients (clients 11 and 12, and a lead).
+**Found by** independent testing of the clients.
 
 **Symptom.** A finished `run` cancelled a later `resume`. A CTest timeout killed the shared server. With SIGCHLD ignored, `run` exited with 4.
 

@@ -1,6 +1,6 @@
-# Calls on a shared FILE were never interleaved (verdicts F3, public 6)
+# Calls on a shared FILE were never interleaved
 
-- **Found by:** the independent tester of the verdicts, and the independent tester with public code.
+- **Found by:** independent testing of the verdicts, and independent testing with public code.
 - **Symptom:** Records of two `fwrite` calls were never torn. The write callback of a `fopencookie` stream had a false race, as had
   `fflush(NULL)`.
 - **Cause:** The implicit lock of a stream was neither a step nor an edge. The race check also covered glibc's futex wait on that lock,

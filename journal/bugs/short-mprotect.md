@@ -1,6 +1,6 @@
 # A short `mprotect` missed a race
 
-**Found by** the independent tester of the fixes of the models.
+**Found by** independent testing of the fixes of the models.
 
 **How it showed.** An unordered access to the rest of the page passed.
 

@@ -1,4 +1,4 @@
-# A signal never arrives between two plain statements (K19)
+# A signal never arrives between two plain statements
 
 The review of the manual's limits found it. A handler that checks `debit == credit` passes although its thread runs `debit = 1; credit = 1;`.
 `test_signal_arrives_between_two_plain_statements` is the expected failure. It is open.

@@ -1,6 +1,6 @@
 # `SIGPIPE` at the end of a stress test blocked the root
 
-**Found by** the independent tester of the scheduler's fixes. It was a regression of those fixes, and was not released.
+**Found by** independent testing of the scheduler's fixes. It was a regression of those fixes, and was not released.
 
 **How it showed.** The root was `blocked`, where the signal is a bug.
 

@@ -1,6 +1,6 @@
 # One flipped bit silently dropped a finished local run
 
-**Found by** the independent tester of the operator's tools (operator 2, K1).
+**Found by** independent testing of the operator's tools.
 
 **Symptom.** After a flipped record length in the MANIFEST or the log, or a removed log, `list` showed 2 of 3 runs with no message.
 

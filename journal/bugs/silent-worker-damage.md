@@ -1,6 +1,6 @@
 # A worker stored wrong records until it noticed silent damage
 
-**Found by** the author of damaged-worker-files.md, by reading. The fourth independent tester of the cluster then showed the shared segments (find 2).
+**Found by** the author of damaged-worker-files.md, by reading. Independent testing of the cluster then showed the shared segments.
 
 **Symptom.** After damage that changed no inode and caused no new bug, chunks were sent until the next periodic comparison. A slot with intact
 files could also import segments of a slot with a damaged copy, and never notice.
@@ -14,7 +14,7 @@ Sealed memory files would remove the disk from the problem, but need a descripto
 
 **Cost.** One XXH3 pass over the program's files per chunk, which matters for inputs of hundreds of MiB. Workers share no segments if
 `shared_cache_directory` is on another file system than their data. A disk that returns wrong bytes once and right ones later, with the page evicted in between, is still not detected.
-One damaged file now ends the current ranges of all workers that share it. In the tester's script, the only other worker is paused, so the retry waits for it and
+One damaged file now ends the current ranges of all workers that share it. In the independent test's script, the only other worker is paused, so the retry waits for it and
 the run is incomplete at its deadline, without a wrong record.
 
 **Tests.** `FileVerifierTest`, and tests/cluster/test_worker_files.py.

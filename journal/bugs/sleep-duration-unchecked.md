@@ -1,6 +1,6 @@
-# A race on the duration of nanosleep passed (K8)
+# A race on the duration of nanosleep passed
 
-- **Found by:** a lead of an independent tester.
+- **Found by:** independent testing.
 - **Symptom:** A thread changed the `timespec` of another thread's sleep without a finding.
 - **Cause:** The runtime's `clock_nanosleep` read it unchecked.
 - **Fix:** It checks the read.

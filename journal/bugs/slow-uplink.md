@@ -1,6 +1,6 @@
 # A submission over a slow uplink was refused
 
-**Found by** a calculation in an earlier review of library contracts (K48).
+**Found by** a calculation in an earlier review of library contracts.
 
 **Symptom.** Below about 40 Mbit/s, the blocks of a large file missed their timeout of 10 s.
 

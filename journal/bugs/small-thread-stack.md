@@ -1,6 +1,6 @@
 # The overflow of a small thread stack passed (now blocked)
 
-- **Found by:** an independent tester of the core.
+- **Found by:** independent testing of the core.
 - **Symptom:** A buffer of 128 KiB on a stack of 64 KiB was "complete, no bugs".
 - **Cause:** Each stack has 64 MiB, whatever its attributes request.
 - **Why it is no crash:** Heddle does not know the native frames. A recursive function with two small arrays has 48 bytes with GCC -O2 and 192 with the

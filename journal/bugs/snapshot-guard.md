@@ -1,6 +1,6 @@
-# The snapshot's hash omitted most of main's state (executor 7)
+# The snapshot's hash omitted most of main's state
 
-- **Found by:** the independent tester of the executors.
+- **Found by:** independent testing of the executors.
 - **Symptom:** A test with a random seed in a local variable of main was complete under `auto`.
 - **Cause:** `hash_guest_state` covered only variables and small heap blocks, and was not compared if the root needed a replay.
 - **Fix:** It covers main's registers, stack, TLS, large blocks, mappings and files, and is always compared. Main's thread descriptor gets

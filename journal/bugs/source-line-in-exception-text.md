@@ -1,6 +1,6 @@
 # An exception with `__FILE__` and `__LINE__` changed its ID
 
-**Found by** the independent tester of the clients and the operator's tools.
+**Found by** independent testing of the clients and the operator's tools.
 
 **How it showed.** An empty line at the top of the file made a known bug `new`.
 

@@ -1,6 +1,6 @@
 # A power loss emptied a worker's spooled chunks
 
-**Found by** the independent tester of the cluster's histories.
+**Found by** independent testing of the cluster's histories.
 
 **Symptom.** 22 of 22 chunks, 5 to 26 s old, were truncated, and their work was repeated.
 

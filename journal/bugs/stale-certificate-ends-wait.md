@@ -1,6 +1,6 @@
 # One node with old certificates ended a waiting `run` at the next outage
 
-**Found by** the independent tester of the operator's tools.
+**Found by** independent testing of the operator's tools.
 
 **Symptom.** `run` exited with 4 while the other coordinator restarted.
 

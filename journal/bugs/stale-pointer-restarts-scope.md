@@ -1,6 +1,6 @@
 # Passing on a stale pointer hid a use after scope
 
-**Found by** the independent tester of third-party code.
+**Found by** independent testing of third-party code.
 
 **Symptom.** `{ struct Options defaults; options = &defaults; } pthread_create(..., options);` was "complete, no bugs" with GCC.
 With Clang at `-O2`, it passed if the block only initialized the variable.

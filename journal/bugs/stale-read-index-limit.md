@@ -1,4 +1,4 @@
-# A load reached only 256 of its older stores (K10)
+# A load reached only 256 of its older stores
 
 - **Found by:** the review of the manual's limits.
 - **Symptom:** After 300 relaxed stores, a load never returned the second value, at any bound.

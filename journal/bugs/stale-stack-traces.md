@@ -1,6 +1,6 @@
-# The cache of stack traces accepted stale return addresses (executor 9)
+# The cache of stack traces accepted stale return addresses
 
-- **Found by:** the independent tester of the executors.
+- **Found by:** independent testing of the executors.
 - **Symptom:** Below a frame with an over-aligned variable, a deviation was missed, a false use after return appeared, and records depended
   on earlier schedules.
 - **Cause:** `rip`, `rsp` and the old return addresses determine a trace only if all frames have fixed sizes. The table, its partial

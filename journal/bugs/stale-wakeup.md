@@ -1,6 +1,6 @@
 # False deadlocks of a thread that stayed "woken"
 
-The independent tester of the verdicts found it (F2): after a contended write lock that prefers writers, or in a signal handler of a signalled waiter, a sleep or timeout never ended.
+Independent testing of the verdicts found it: after a contended write lock that prefers writers, or in a signal handler of a signalled waiter, a sleep or timeout never ended.
 
 `woken_threads` suppresses a timeout, and was not tied to a wait. The writer's silent join of the waiters offered a spurious wakeup that nothing consumed. A handler's waits saw the wakeup of
 the interrupted wait, and a futex wait in the handler even consumed it.

@@ -1,6 +1,6 @@
 # A test saw an empty device instead of its redirected input
 
-- **Found by:** an independent tester of the clients, by reading.
+- **Found by:** independent testing of the clients, by reading.
 - **Symptom:** A test that sizes its standard input with `fstat`, `lseek` or `FIONREAD` passed without its data.
 - **Cause:** Only a read was refused.
 - **Fix:** These calls block the schedule too.

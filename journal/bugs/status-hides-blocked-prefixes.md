@@ -1,6 +1,6 @@
 # `status` of a running run hid its blocked prefixes
 
-**Found by** the independent tester of the dashboard (dashboard 4).
+**Found by** independent testing of the dashboard.
 
 **Symptom.** `report` named a blocked program's cause, while `status` and the dashboard showed none.
 

@@ -1,8 +1,8 @@
 # One run's overload stopped other runs and `status`
 
-**Found by** the night on 1,000 machines (K39 to K41; whole-night.md).
+**Found by** the night on 1,000 machines (whole-night.md).
 
-**K39 and K41 did not recur.** `bench/synthetic_load.py` ran without a rate limit on one 32-core VM at a47313e, once per row, with six short runs beside it.
+**The refusals did not recur.** `bench/synthetic_load.py` ran without a rate limit on one 32-core VM at a47313e, once per row, with six short runs beside it.
 Nothing was refused. The workers saturate the same cores, so the waits say little about a cluster, where this has not been measured again.
 
 | Workers | Chunk interval | Records/s | `status`: median, maximum | Short runs |
@@ -10,7 +10,7 @@ Nothing was refused. The workers saturate the same cores, so the waits say littl
 | 1,000 | 300 ms | 1.5 million | 0.94 s, 2.08 s | 13 to 20 s |
 | 600 | 30 ms | 2.2 million | 0.33 s, 0.92 s | 10 to 14 s |
 
-**K40** had three causes.
+**The failures of `status`** had three causes.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -26,4 +26,4 @@ Nothing was refused. The workers saturate the same cores, so the waits say littl
 At commit df96f13, on one 32-core VM, `bench/synthetic_load.py` ran for 45 s with 1,000 workers and a chunk per 300 ms, and with 600 and one per 30 ms. None of
 12 short runs was refused; each took 11 to 15 s. `status` took at most 1.3 s.
 
-**State of K39 and K41.** Not reproducible on one machine, and unverified on 1,000. They have no expected failure, since no known load shows them.
+**State of the refusals.** Not reproducible on one machine, and unverified on 1,000. They have no expected failure, since no known load shows them.

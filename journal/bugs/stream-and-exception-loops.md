@@ -1,6 +1,6 @@
 # Two regressions in the detection of spins
 
-**Found by** the independent tester of the late repairs.
+**Found by** independent testing of the late repairs.
 
 **How it showed.** `while (fputc('x', stream) != EOF) {}` on an `fmemopen` stream was a `hang`, or hid the bug behind it. A loop that polls a shared `exception_ptr`
 forever was blocked, where it had been a `hang`.

@@ -1,6 +1,6 @@
 # A submission ran the program's code outside the sandbox
 
-**Found by** the independent tester of restores and the sandbox (restore 3).
+**Found by** independent testing of restores and the sandbox.
 
 **Symptom.** The constructor of an audit library (`-Wl,--audit=`) created a real file during `heddle run`, also for another user's exported run.
 

@@ -1,6 +1,6 @@
 # A suppressed access hid its thread's other accesses to the same bytes
 
-- **Found by:** an independent tester of the clients.
+- **Found by:** independent testing of the clients.
 - **Symptom:** With `race:increment_counter`, `increment_counter(&balance); ++balance;` in two threads was "complete, no bugs".
 - **Cause:** A callback returns early if the segment has marked its bytes, so the reporter saw only a step's first read and first write. An access also
   replaced the earlier ones that happen before it. Rules are applied later, to symbolized findings.

@@ -1,6 +1,6 @@
 # A suppressed counter with many call paths was very slow
 
-- **Found by:** an independent tester of the fixes of memory errors.
+- **Found by:** independent testing of the fixes of memory errors.
 - **Symptom:** With 64 paths, 40 schedules took 15.9 s instead of 0.2 s. With 4,096, the root had not ended after 20 s.
 - **Cause:** [An earlier fix](suppressed-access-hides-others.md) compared all pairs of stacks, and symbolized each finding before it matched the rules.
 - **Fix:** Rules are matched first, once per site. A segment reports 256 stacks of one access, and a word keeps about 256 replaced accesses.

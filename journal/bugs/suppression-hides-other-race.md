@@ -1,6 +1,6 @@
 # A suppression hid races that it did not match
 
-**Found by** an independent tester of the clients.
+**Found by** independent testing of the clients.
 
 ## Other variables at the same instruction (fixed)
 

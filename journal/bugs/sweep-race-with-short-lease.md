@@ -1,6 +1,6 @@
 # A race with a sweep was excused for a short lease
 
-**Found by** the independent tester of the scheduler's fixes. It was a regression of those fixes, and was not released.
+**Found by** independent testing of the scheduler's fixes. It was a regression of those fixes, and was not released.
 
 **How it showed.** A race with a sweep was a timing assumption, although the lease lasted only 10 ms.
 

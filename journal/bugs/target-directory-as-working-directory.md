@@ -1,6 +1,6 @@
 # `WORKING_DIRECTORY $<TARGET_FILE_DIR:...>` gave a path that does not exist
 
-**Found by** the independent tester of the clients and the operator's tools.
+**Found by** independent testing of the clients and the operator's tools.
 
 **How it showed.** The suite had the build directory twice in one path, and `heddle run` exited with 2.
 

@@ -1,6 +1,6 @@
 # Tests could not fail, skipped silently or depended on the machine
 
-**Found by** the independent code review, and the list of known bugs (K27).
+**Found by** the independent code review, and the list of known bugs.
 
 **How it showed.** By reading: CI would pass without the fault scenarios, or without the comparisons that need Linux 7.3. The test of the shared cache
 passed with no shared segment. Several tests could fail on a slow machine, and two if another process took their port.

@@ -1,6 +1,6 @@
 # Thread objects and keys had no race check (core C9, C11)
 
-- **Found by:** an independent tester of the core.
+- **Found by:** independent testing of the core.
 - **Symptom:** A detach during a join, the use of a key beside its deletion, and `joinable()` beside `join()` passed.
 - **Cause:** That state is in the runtime or is written by the C++ library, and the join checked only before its step.
 - **Fix:** The join checks again afterwards. The deletion of a key is a write and each use a read. `std::thread::join` and `detach` read

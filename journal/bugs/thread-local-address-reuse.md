@@ -1,6 +1,6 @@
-# A new thread never got the address of a finished thread's TLS (K5)
+# A new thread never got the address of a finished thread's TLS
 
-- **Found by:** an independent tester of the core.
+- **Found by:** independent testing of the core.
 - **Symptom:** A slot that identifies its owner by the address of a thread-local variable, and is not released, passed. glibc reuses that address.
 - **Cause:** The `%fs` base followed from the thread's number.
 - **Fix:** The deviation that reused a joined thread's `pthread_t` now reuses its descriptor and TLS, as glibc does. The donor is part of the

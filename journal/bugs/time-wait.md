@@ -1,4 +1,4 @@
-# The port of a closed listener was free at once (K17)
+# The port of a closed listener was free at once
 
 - **Found by:** the review of the manual's limits.
 - **Symptom:** A server that restarted on its port without `SO_REUSEADDR` passed, where Linux gives `EADDRINUSE`.

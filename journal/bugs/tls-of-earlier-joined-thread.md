@@ -1,4 +1,4 @@
-# Only the last joined thread's storage was reused (K5)
+# Only the last joined thread's storage was reused
 
 - **Found by:** the review of [an earlier fix](thread-local-address-reuse.md).
 - **Symptom:** After two joins and two creations, the second new thread never got the thread-local addresses or the `pthread_t` of the first joined one. With glibc it does.

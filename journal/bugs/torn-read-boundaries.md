@@ -1,4 +1,4 @@
-# A read tore only at its first page boundary (K18)
+# A read tore only at its first page boundary
 
 - **Found by:** the review of the manual's limits.
 - **Symptom:** A reader of a four-page write saw none, one or all of the pages, never two or three.

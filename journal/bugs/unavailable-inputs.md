@@ -1,6 +1,6 @@
-# A test passed without its data (K30, and a part of K26)
+# A test passed without its data
 
-**Found by** the second independent tester of the clients, and by the list of known bugs.
+**Found by** independent testing of the clients, and by the list of known bugs.
 
 | How it showed | Cause | Fix |
 |---|---|---|

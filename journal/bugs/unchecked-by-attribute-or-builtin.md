@@ -1,6 +1,6 @@
 # Wrong verdicts from `no_sanitize` and from the arguments of a `__sync` builtin
 
-**Found by** the independent tester of third-party code (the builtin). The attribute was a stated limit.
+**Found by** independent testing of third-party code (the builtin). The attribute was a stated limit.
 
 | Symptom | Cause | Fix |
 |---|---|---|

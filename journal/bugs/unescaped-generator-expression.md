@@ -1,6 +1,6 @@
 # `heddle_add_test` changed the value of a generator expression
 
-**Found by** the independent tester of the clients and the operator's tools.
+**Found by** independent testing of the clients and the operator's tools.
 
 **How it showed.** `ARGS "$<TARGET_PROPERTY:app,PATTERN>"` with the value `a\tb` gave the program a tab, so a failing test passed.
 

@@ -1,12 +1,12 @@
 # Control schedules excused ordinary bugs
 
-The independent tester of the verdicts found three cases (F1, F5, F15). Each was "complete, no bugs" with a timing assumption, and one variant of F5 was a false bug.
+Independent testing of the verdicts found three cases. Each was "complete, no bugs" with a timing assumption, and one variant of the second was a false bug.
 
 | Find | Cause |
 |---|---|
-| F1: a lost update after a timed load | The guide found an entry by object and count. The control had fewer commits, never took the preemption, and nothing checked that. Entries after step 131,072 or before the first thread were not mapped at all. |
-| F5: a timer hands off to a flusher | Only the woken thread saw the time, so the flusher read an earlier time and skipped its check. Another failed check counted as the original one. |
-| F15: any failure after a poll of the clock | The poll has no entry, so its first control was the failing prefix itself. A short stall after it had the same effect. |
+| A lost update after a timed load | The guide found an entry by object and count. The control had fewer commits, never took the preemption, and nothing checked that. Entries after step 131,072 or before the first thread were not mapped at all. |
+| A timer hands off to a flusher | Only the woken thread saw the time, so the flusher read an earlier time and skipped its check. Another failed check counted as the original one. |
+| Any failure after a poll of the clock | The poll has no entry, so its first control was the failing prefix itself. A short stall after it had the same effect. |
 
 ## Fix
 

@@ -1,4 +1,4 @@
-# An uninitialized mutex in the middle of a large block is valid (K15, open)
+# An uninitialized mutex in the middle of a large block is valid (open)
 
 - **Found by:** a stated limit.
 - **Cause:** Only 16 KiB at each end of a new block get the pattern. Zeros are a valid mutex, which `memset` or `PTHREAD_MUTEX_INITIALIZER` may have written.

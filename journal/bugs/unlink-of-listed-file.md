@@ -1,6 +1,6 @@
 # `unlink` of a listed undeclared file failed
 
-**Found by** the independent tester of the fixes of the memory checks. It was a regression of those fixes, and was not released.
+**Found by** independent testing of the fixes of the memory checks. It was a regression of those fixes, and was not released.
 
 **How it showed.** A directory listing showed an undeclared file, and `unlink` of that name failed.
 

@@ -1,8 +1,8 @@
 # Only samples guarded `auto` against its own errors
 
-**Found by** the review of the journal (K23): three reuse techniques were newer than their last review.
+**Found by** the review of the journal: three reuse techniques were newer than their last review.
 
-**How it showed.** No failing program was known. The independent tester of the executors then found several by reading:
+**How it showed.** No failing program was known. Independent testing of the executors then found several by reading:
 rollback-before-first-thread.md, stale-stack-traces.md, registers-across-segments.md and snapshot-guard.md.
 
 **Cause.** State outside the keys and the undo log, which no generator varied.

@@ -1,6 +1,6 @@
 # A false use after scope in an unrolled loop
 
-**Found by** the independent tester of the fixes of the memory checks. It was a regression of those fixes, and was not released.
+**Found by** independent testing of the fixes of the memory checks. It was a regression of those fixes, and was not released.
 
 **How it showed.** With GCC -O2, a correct loop that stores the address of its local variable had a use after scope.
 

@@ -1,6 +1,6 @@
 # The manual was untrue or contradicted itself
 
-**Found by** the review of the documents (K57 to K60, K62, and 22 contradictions).
+**Found by** the review of the documents.
 
 **How it showed.** The README stated limits that had been removed, and omitted others. Pages disagreed on exit codes, loops, address reuse and
 requirements. Counts of earlier rules read as current. `--help` called a schedule at the limit of CPU time a hang, although it is blocked.

@@ -1,6 +1,6 @@
 # A user's sources counted as system headers
 
-**Found by** the second independent tester of the clients.
+**Found by** independent testing of the clients.
 
 **How it showed.** A race in `lib/heddle/queue.h` was located at its caller, and the file's text was no part of any ID.
 

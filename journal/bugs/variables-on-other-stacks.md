@@ -1,4 +1,4 @@
-# Dead variables on other stacks pass (K4, open)
+# Dead variables on other stacks pass (open)
 
 - **Found by:** a stated limit.
 - **Symptom:** No finding for a use after scope on a `ucontext` stack or a supplied thread stack.

@@ -1,6 +1,6 @@
 # A waiting `run` never ended after `cluster rotate`
 
-**Found by** the independent tester of the storage fixes. It was a regression of those fixes, and was not released.
+**Found by** independent testing of the storage fixes. It was a regression of those fixes, and was not released.
 
 **How it showed.** A command with the former certificates waited without end.
 

@@ -1,4 +1,4 @@
-# GCC made a weak compare-exchange of an odd size strong (K10)
+# GCC made a weak compare-exchange of an odd size strong
 
 - **Found by:** a stated limit.
 - **Symptom:** The builtin never failed spuriously on a 12-byte object if an argument was `&(Triple){1, 2}` or had template arguments.
