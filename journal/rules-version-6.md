@@ -44,6 +44,25 @@ step. The check waits for the end of a long loop, and until the running thread b
 many steps in a row; one deviation postpones this starvation check. The report names the source line of each loop at which
 one of these rules removed a choice.
 
+### Backoff loops
+
+```c
+for (;; usleep(10)) for (int count = 0; count < 300; ++count) if (is_ready) return;
+```
+
+A spin has fewer than 256 steps per iteration. A longer loop that sleeps is never disabled, but its repeated iterations may be skipped.
+An iteration, from one sleep to the next, is **idle** if all of these hold:
+
+- It ends with the registers and the stack with which it began, and does nothing that a spin cannot do.
+- It restores each object that it changes, with at most 64 changes, and no other thread has used such an object since its previous change.
+- Since it began, all other threads have been blocked or in idle iterations.
+
+When no thread is enabled, a thread that has had `max_loop_iterations` iterations, the last one idle, goes on to its last iteration before the next deadline of another thread.
+That iteration runs, so a short stall still reaches it. Without such a deadline nothing is skipped. The verdict names `max_loop_iterations`, and the report the loop.
+
+*Why the rest of the schedule is the same.* A skipped iteration would start with the same registers, stack and memory as the idle one, and would read no clock. So it would do the same, and leave that state.
+Its only effect is the time of its sleep, which passes. The rule removes the switch points and deviations of those iterations, and they count toward no limit on steps or polls.
+
 ### Ineffective yields
 
 ```c

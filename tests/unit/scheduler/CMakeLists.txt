@@ -1,4 +1,5 @@
-set(scheduler_sources deadlines.cpp fairness.cpp ineffective_yields.cpp polling_loops.cpp
+set(scheduler_sources backoff_loops.cpp deadlines.cpp fairness.cpp
+  ineffective_yields.cpp polling_loops.cpp
   repeated_steps.cpp spin_detector.cpp time_slices.cpp ../detect/happens_before.cpp
   ../model/atomic.cpp ../model/atomic_cells.cpp ../model/memory_deviations.cpp
   ../model/mixed_size_history.cpp ../model/observed_stores.cpp ../model/deviation_offers.cpp

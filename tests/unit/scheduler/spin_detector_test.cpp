@@ -54,7 +54,7 @@ class SpinDetectorTest : public testing::Test {
   void run_step(const Request& request, Word state = 0) {
     ASSERT_EQ(arrive_at(request), SpinState::kRunning);
     const Operation operation{sync_, 0, request, sync_.get_object(request.object), state};
-    spins_.record_step(operation, std::exchange(machine_.words[request.object], state));
+    spins_.record_step(operation, std::exchange(machine_.words[request.object], state), {});
   }
 
   void change_object(uint64_t address) {

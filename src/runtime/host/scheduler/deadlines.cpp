@@ -48,12 +48,33 @@ void Deadlines::end_repetitions(const ThreadSet& spinning) {
   const uint64_t time_ns = clock_.get_time_ns();
   for (ThreadId thread : resumed) {
     undo_log_.erase_thread(repeating_, thread);
-    Wait& wait = waits_[thread];
-    if (wait.deadline_ns >= time_ns || wait.duration_ns == 0) continue;
-    const uint64_t repetition_count = (time_ns - wait.deadline_ns - 1) / wait.duration_ns + 1;
-    undo_log_.modify(wait).deadline_ns += repetition_count * wait.duration_ns;
-    undo_log_.set_membership(due_, thread, wait.deadline_ns == time_ns);
+    if (repeat_sleep_until(thread, time_ns)) {
+      undo_log_.set_membership(due_, thread, waits_[thread].deadline_ns == time_ns);
+    }
   }
+}
+
+ThreadSet Deadlines::skip_repetitions(const ThreadSet& sleepers, uint64_t limit_ns) {
+  uint64_t time_ns = limit_ns;
+  for (ThreadId thread : sleepers) {
+    const Wait& wait = waits_[thread];
+    if (wait.deadline_ns >= limit_ns) continue;
+    time_ns =
+        std::min(time_ns, limit_ns - 1 - (limit_ns - 1 - wait.deadline_ns) % wait.duration_ns);
+  }
+  ThreadSet skipped;
+  for (ThreadId thread : sleepers) {
+    if (repeat_sleep_until(thread, time_ns)) skipped.insert(thread);
+  }
+  return skipped;
+}
+
+bool Deadlines::repeat_sleep_until(ThreadId thread, uint64_t time_ns) {
+  Wait& wait = waits_[thread];
+  if (wait.deadline_ns >= time_ns || wait.duration_ns == 0) return false;
+  const uint64_t repetition_count = (time_ns - wait.deadline_ns - 1) / wait.duration_ns + 1;
+  undo_log_.modify(wait).deadline_ns += repetition_count * wait.duration_ns;
+  return true;
 }
 
 void Deadlines::advance_time(uint64_t time_ns) {

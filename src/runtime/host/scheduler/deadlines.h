@@ -57,6 +57,10 @@ class Deadlines {
   // is no longer among the `spinning` threads, its deadline is that of the current repetition.
   void repeat_sleep(ThreadId thread) { undo_log_.insert_thread(repeating_, thread); }
   void end_repetitions(const ThreadSet& spinning);
+  // The waiting `sleepers` repeat their sleeps until the first of them is in its last repetition
+  // that ends before `limit_ns`. Returns those whose deadlines have moved. The caller must then
+  // advance the time to the earliest deadline.
+  ThreadSet skip_repetitions(const ThreadSet& sleepers, uint64_t limit_ns);
 
   // Advances the virtual time to `time_ns`.
   void advance_time(uint64_t time_ns);
@@ -90,6 +94,9 @@ class Deadlines {
   }
 
  private:
+  // Moves the deadline of `thread` to its first repetition from `time_ns` on. Returns whether it
+  // has moved.
+  bool repeat_sleep_until(ThreadId thread, uint64_t time_ns);
   void update_due_threads();
 
   UndoLog& undo_log_;

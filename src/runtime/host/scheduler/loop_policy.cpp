@@ -137,7 +137,7 @@ bool LoopPolicy::record_step(const Operation& operation, Word old_state, Word re
   const ThreadId thread = operation.thread;
   const OperationKind kind = operation.request.header.operation;
   const bool is_changed = operation.state != old_state || is_plain_store(operation.request.header);
-  state_.spins.record_step(operation, old_state);
+  state_.spins.record_step(operation, old_state, state_.threads[thread].context);
   if (is_kernel_command(operation.request, KernelCommand::kUseStream)) {
     // A loop that logs can be a spin. Another thread's call may change what its calls return.
     undo_log_.insert_thread(operation.object.observers, thread);

@@ -24,20 +24,19 @@ uint32_t make_visit_tag(uint64_t hash, uint64_t stack_top_hash) {
   return static_cast<uint32_t>(hash) << kStackTagBits | static_cast<uint16_t>(stack_top_hash);
 }
 
-bool is_relative_sleep(const Request& request) {
-  return request.header.operation == OperationKind::kSleep && request.value != 0;
-}
-
 }  // namespace
 
 SpinDetector::SpinDetector(SyncState& sync, uint32_t max_loop_iterations)
-    : sync_(sync), max_repeated_spin_count_(std::max(kMaxRepeatedSpinCount, max_loop_iterations)) {}
+    : sync_(sync),
+      max_repeated_spin_count_(std::max(kMaxRepeatedSpinCount, max_loop_iterations)),
+      backoff_loops_(sync, max_loop_iterations) {}
 
 SpinDetector::SpinState SpinDetector::record_arrival(ThreadId thread, uint32_t step_count,
                                                      const Context& context, const Request& request,
                                                      uint64_t arrival_hash) {
   UndoLog& undo_log = sync_.undo_log;
   ThreadHistory& history = histories_[thread];
+  backoff_loops_.record_arrival(thread, context, request);
   const SpinState state = find_loop(thread, context, request, arrival_hash);
   if (state == SpinState::kUndecided) return state;
   if (history.confirmation_steps_left != 0) {
@@ -369,7 +368,7 @@ SpinDetector::SpinState SpinDetector::check_loop(ThreadId thread, uint32_t loop_
   return state;
 }
 
-void SpinDetector::record_step(const Operation& operation, Word old_state) {
+void SpinDetector::record_step(const Operation& operation, Word old_state, const Context& context) {
   UndoLog& undo_log = sync_.undo_log;
   VisitNumbers& numbers = undo_log.modify<VisitNumbers>(histories_[operation.thread]);
   const OperationKind kind = operation.request.header.operation;
@@ -396,10 +395,13 @@ void SpinDetector::record_step(const Operation& operation, Word old_state) {
   if (visit.is_plain_load) undo_log.insert_thread(sets_.plain_readers, operation.thread);
   if (visit.is_wake) undo_log.insert_thread(sets_.wakers, operation.thread);
   if (++numbers.end - numbers.begin == kMaxLoopLength) ++numbers.begin;
+  backoff_loops_.record_step(operation, old_state, context, numbers.end);
   if (visit.size != 0) undo_log.insert_thread(operation.object.observers, operation.thread);
 }
 
 void SpinDetector::drop_visits(ThreadId thread, auto is_outdated) {
+  // The outdated visit may be older than the window.
+  backoff_loops_.record_activity();
   ThreadHistory& history = histories_[thread];
   uint32_t begin = history.end;
   while (begin > history.begin && !is_outdated(get_visit(thread, begin - 1))) --begin;

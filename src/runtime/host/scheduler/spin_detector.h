@@ -16,6 +16,7 @@
 // another thread has interrupted it. If that goes on, it alternates with the other extreme.
 //
 // A loop that sleeps is disabled at its sleep, so that it sees a change only when that sleep ends.
+// If its iterations have kSpinWindowSize steps or more, it is left to BackoffLoops.
 //
 // State inside uninstrumented code may be unseen. So before the schedule is called a hang, each
 // spinning thread runs alone for a while, to confirm that it does not leave its loop.
@@ -25,6 +26,7 @@
 #include <functional>
 
 #include "runtime/host/model/fused_steps.h"
+#include "runtime/host/scheduler/backoff_loops.h"
 
 namespace heddle::runtime {
 
@@ -53,8 +55,9 @@ class SpinDetector {
   // being confirmed. `arrival_hash` is the result of hash_arrival.
   SpinState record_arrival(ThreadId thread, uint32_t step_count, const Context& context,
                            const Request& request, uint64_t arrival_hash);
-  // The operation of the last arrival has been executed, on an object that held `old_state`.
-  void record_step(const Operation& operation, Word old_state);
+  // The operation of the last arrival, at `context`, has been executed on an object that held
+  // `old_state`.
+  void record_step(const Operation& operation, Word old_state, const Context& context);
   // These four are for StepFusion. The first describes the last step of `thread`.
   uint64_t get_last_state(ThreadId thread) const {
     return get_visit(thread, histories_[thread].end - 1).old_state[0];
@@ -89,6 +92,7 @@ class SpinDetector {
   [[gnu::noinline]] void resume_conflicting_loops(const Request& request);
   // `thread` has done something that an iteration of a spin cannot do.
   void record_side_effect(ThreadId thread) {
+    backoff_loops_.record_activity();
     VisitNumbers& numbers = histories_[thread];
     if (numbers.begin != numbers.end) sync_.undo_log.modify(numbers).begin = numbers.end;
   }
@@ -117,6 +121,7 @@ class SpinDetector {
     return is_deferred ? history.granted_step_count : 0;
   }
 
+  BackoffLoops& get_backoff_loops() { return backoff_loops_; }
   const ThreadSet& get_spinning_threads() const { return sets_.spinning; }
   // Whether the last steps before `step_count` were those of spinning threads that enable each
   // other.
@@ -243,6 +248,7 @@ class SpinDetector {
   StackHashing stack_hashing_ = StackHashing::kAlways;
   std::bitset<16384> repeating_sites_;  // By a hash of the instruction address.
   ThreadSets sets_;
+  BackoffLoops backoff_loops_;
   SpinSeries spin_series_{};
   std::array<ThreadHistory, kMaxThreadCount> histories_{};
   // The number of each thread's first new visit since the undo log had `mark_count`.

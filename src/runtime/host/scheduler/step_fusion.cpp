@@ -202,6 +202,7 @@ bool StepFusion::start_fusion(uint32_t max_step_count) {
   if (plan_.max_step_count == 0 || !state_.spins.is_steady(thread_) || !choose_comparison()) {
     return false;
   }
+  if (plan_.has_change && state_.spins.get_backoff_loops().is_iterating(thread_)) return false;
   plan_.first_request = request_;
   plan_.checks_frames = state_.is_detecting && state_.detector.has_shared_stack(thread_);
   histories_by_thread_[thread_] = history_;

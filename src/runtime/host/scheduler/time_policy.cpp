@@ -38,8 +38,21 @@ void TimePolicy::advance_to_earliest_deadline() {
     if (has_slow_time)
       state_.undo_log.modify(slow_end_step_) = state_.settings.max_steps / 4 * uint64_t{3};
   }
+  skip_idle_iterations(state_.spins.get_backoff_loops().find_idle_sleepers() & state_.waiting);
   deadlines_.advance_time(deadlines_.find_earliest_wait(state_.waiting).deadline_ns);
   slices_.restart_period(state_.progress.step_count, true);
+}
+
+// Moves the deadlines of `sleepers` to their last iterations before the wait of another thread
+// ends. Those iterations run, so a stall of that thread into them is as short as without this rule.
+void TimePolicy::skip_idle_iterations(const ThreadSet& sleepers) {
+  const ThreadSet others = state_.waiting - sleepers;
+  if (sleepers.empty() || others.empty()) return;
+  const ThreadSet skipped =
+      deadlines_.skip_repetitions(sleepers, deadlines_.find_earliest_wait(others).deadline_ns);
+  if (skipped.empty()) return;
+  loops_.record_removed_choice();
+  loops_.record_excluded_threads(skipped);
 }
 
 ThreadSet TimePolicy::update_deadlines() {

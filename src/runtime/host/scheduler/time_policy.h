@@ -108,6 +108,7 @@ class TimePolicy {
  private:
   using TimeControl = runtime_api::TimeControl;
 
+  void skip_idle_iterations(const ThreadSet& sleepers);
   ThreadSet update_period();
   [[gnu::noinline]] void record_sliced_step(const Operation& operation, bool is_changed);
   std::optional<TimeSlices::EarliestDeadline> find_earliest_deadline() const;
