@@ -38,9 +38,15 @@ enum class ChoiceKind : uint8_t {
 };
 
 inline constexpr ChoiceKind kFirstFaultKind = ChoiceKind::kWriteFault;
+inline constexpr ChoiceKind kLastFaultKind = ChoiceKind::kPowerLoss;
 
-constexpr bool is_fault_kind(ChoiceKind kind) { return kind >= kFirstFaultKind; }
-constexpr bool is_crash_kind(ChoiceKind kind) { return kind >= ChoiceKind::kCrash; }
+constexpr bool is_fault_kind(ChoiceKind kind) {
+  return kind >= kFirstFaultKind && kind <= kLastFaultKind;
+}
+
+constexpr bool is_crash_kind(ChoiceKind kind) {
+  return kind == ChoiceKind::kCrash || kind == ChoiceKind::kPowerLoss;
+}
 
 struct ChoiceKindName {
   std::string_view keyword;  // Precedes the index in the text of a prefix, and names a fault.
@@ -48,7 +54,7 @@ struct ChoiceKindName {
 };
 
 // By ChoiceKind.
-inline constexpr std::array<ChoiceKindName, 19> kChoiceKindNames = {{
+inline constexpr auto kChoiceKindNames = std::to_array<ChoiceKindName>({
     {"", "thread"},
     {"stall", "stall"},
     {"yields", "ineffective yields"},
@@ -68,7 +74,7 @@ inline constexpr std::array<ChoiceKindName, 19> kChoiceKindNames = {{
     {"loss", "datagram loss"},
     {"crash", "crash"},
     {"power_loss", "power loss"},
-}};
+});
 
 constexpr const ChoiceKindName& get_choice_kind_name(ChoiceKind kind) {
   return kChoiceKindNames[static_cast<size_t>(kind)];

@@ -11,8 +11,8 @@ namespace heddle {
 
 std::vector<std::string_view> list_fault_names(uint32_t faults) {
   std::vector<std::string_view> names;
-  for (auto number = static_cast<size_t>(kFirstFaultKind); number < kChoiceKindNames.size();
-       ++number) {
+  for (auto number = static_cast<size_t>(kFirstFaultKind);
+       number <= static_cast<size_t>(kLastFaultKind); ++number) {
     if ((faults & get_fault_bit(static_cast<ChoiceKind>(number))) != 0) {
       names.push_back(kChoiceKindNames[number].keyword);
     }

@@ -19,9 +19,7 @@ class FirstCalls {
   // Returns false if the schedule has recorded the same arguments before. `stack_group` is from
   // StackTable::get_group.
   bool record_call(ThreadId thread, uint32_t stack_group, ChoiceKind kind) {
-    constexpr auto kFirstNumber = static_cast<size_t>(kFirstKind);
-    const size_t index = stack_group * (static_cast<size_t>(kFirstFaultKind) - kFirstNumber) +
-                         static_cast<size_t>(kind) - kFirstNumber;
+    const size_t index = stack_group * kKindCount + get_kind_index(kind);
     if (index >= callers_.size()) callers_.resize(index + 1);
     if (callers_[index].contains(thread)) return false;
     undo_log_.insert_thread(callers_[index], thread);
@@ -29,6 +27,16 @@ class FirstCalls {
   }
 
  private:
+  static constexpr size_t kFaultKindCount =
+      static_cast<size_t>(kLastFaultKind) - static_cast<size_t>(kFirstFaultKind) + 1;
+  static constexpr size_t kKindCount =
+      kChoiceKindNames.size() - static_cast<size_t>(kFirstKind) - kFaultKindCount;
+
+  static constexpr size_t get_kind_index(ChoiceKind kind) {
+    return static_cast<size_t>(kind) - static_cast<size_t>(kFirstKind) -
+           (kind > kLastFaultKind ? kFaultKindCount : 0);
+  }
+
   UndoLog& undo_log_;
   std::deque<ThreadSet> callers_;  // The undo log needs elements that never move.
 };
