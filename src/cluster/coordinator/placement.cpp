@@ -49,7 +49,7 @@ class SlotPlacer {
     for (const bool is_warm : {false, true}) {
       for (PlacementSlot& slot : slots_) {
         if (slot.is_warm != is_warm || !is_available(slot)) continue;
-        const auto target = find_neediest_program(
+        const auto target = find_most_loaded_program(
             [&](size_t index) { return has_deficit(index) && !is_excluded(slot, index); });
         if (!target || is_needed_soon(slot, *target)) continue;
         move_slot(slot, prefer_primary_program(slot, *target));
@@ -58,7 +58,7 @@ class SlotPlacer {
     // Spare slots download a program now, in case its demand grows.
     for (PlacementSlot& slot : slots_) {
       if (!slot.is_movable || slot.program_index) continue;
-      const auto target = find_neediest_program(
+      const auto target = find_most_loaded_program(
           [&](size_t index) { return programs_[index].demand > 0 && !is_excluded(slot, index); });
       if (target) move_slot(slot, prefer_primary_program(slot, *target));
     }
@@ -233,7 +233,7 @@ class SlotPlacer {
 
   // Considers only the runs that are below their slot limits.
   template <typename Predicate>
-  std::optional<size_t> find_neediest_program(Predicate is_accepted) const {
+  std::optional<size_t> find_most_loaded_program(Predicate is_accepted) const {
     return find_best_index(
         programs_.size(),
         [&](size_t index) {
@@ -301,9 +301,9 @@ class SlotPlacer {
     return ratio * (target.slot_count + 1) / target.weight <= (donor.slot_count - 1) / donor.weight;
   }
 
-  // The neediest program that an accepted run has, if that run may take busy slots.
+  // The most loaded program that an accepted run has, if that run may take busy slots.
   std::optional<size_t> find_preempting_program(auto is_accepted_run) const {
-    const auto target = find_neediest_program([&](size_t index) {
+    const auto target = find_most_loaded_program([&](size_t index) {
       return has_deficit(index) && is_accepted_run(programs_[index].run_index);
     });
     return target && !is_saturated(programs_[*target].run_index) ? target : std::nullopt;

@@ -113,7 +113,7 @@ class EmbeddedServer {
         log_error("cannot stop run", {{"run", run_id}, {"cause", result.get_error().what()}});
       }
       --stopping_run_count_;
-      greet_sessions();
+      release_waiting_sessions();
     };
     client_.get_run(run_id, [=, this](Result<RunInfo> run) {
       if (!run.is_ok() || run.get_value().is_sealed() ||
@@ -128,7 +128,7 @@ class EmbeddedServer {
   }
 
   // New clients wait while abandoned runs stop, so that they see those runs sealed.
-  void greet_sessions() {
+  void release_waiting_sessions() {
     if (stopping_run_count_ > 0) return;
     for (const Session& session : std::exchange(waiting_sessions_, {})) {
       send_session_message(session->get(), kSessionReady);
@@ -138,7 +138,7 @@ class EmbeddedServer {
   void open_session(const Session& session) {
     sessions_.insert(session);
     waiting_sessions_.push_back(session);
-    greet_sessions();
+    release_waiting_sessions();
     const auto run_id = std::make_shared<std::string>();
     loop_.run_blocking_task(
         [session, run_id] { *run_id = receive_session_message(session->get()); },

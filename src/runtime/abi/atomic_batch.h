@@ -11,7 +11,7 @@ inline constexpr uint32_t kMaxBatchedPollCount = 8;
 
 struct AtomicBatch {
   // Whether the next `count` operations run without a yield.
-  bool has_room(uint32_t count) const {
+  bool has_capacity(uint32_t count) const {
     return operation_count + count <= max_operation_count &&
            poll_count + count <= kMaxBatchedPollCount;
   }

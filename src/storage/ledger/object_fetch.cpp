@@ -112,10 +112,10 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
     }
     if (request->ids().empty()) return finish_fetch(std::nullopt);
     round_ = {round_.number + 1, choose_first_node(), replicas_.get_time_ms(), request};
-    ask_next_node();
+    query_next_node();
   }
 
-  void ask_next_node() {
+  void query_next_node() {
     if (round_.asked_count == replicas_.get_node_count() || !state_->on_objects) return;
     const size_t node = (round_.first_node + round_.asked_count++) % replicas_.get_node_count();
     const std::shared_ptr<const v1::GetObjectsRequest> request = round_.request;
@@ -145,7 +145,7 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
       const auto fetch = weak.lock();
       if (fetch && fetch->round_.number == round.number &&
           fetch->round_.asked_count == round.asked_count) {
-        fetch->ask_next_node();
+        fetch->query_next_node();
       }
     });
   }
@@ -185,7 +185,7 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
         return fetch_remainder();
       }
     }
-    if (++round_.failed_count < replicas_.get_node_count()) return ask_next_node();
+    if (++round_.failed_count < replicas_.get_node_count()) return query_next_node();
     if (replicas_.get_time_ms() >= deadline_ms_) {
       return finish_fetch(replicas_.make_quorum_error("read from", errors_));
     }

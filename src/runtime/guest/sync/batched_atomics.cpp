@@ -59,12 +59,12 @@ extern "C" Word heddle_run_batched_request(RequestHeader header, uint64_t object
   }
   AtomicBatch& batch = get_control_block().atomic_batch;
   // A yield would often hand the CPU to a thread that needs this one's lock.
-  if (!batch.has_room(1) && batch.has_change && batch.poll_count < kMaxBatchedPollCount) {
+  if (!batch.has_capacity(1) && batch.has_change && batch.poll_count < kMaxBatchedPollCount) {
     const Word reply = heddle_call_host_unbatched(header, object, value, operand);
     record_hidden_change();
     return reply;
   }
-  if (!batch.has_room(1)) heddle_call_host_unbatched({OperationKind::kYield}, 0, 0, 0);
+  if (!batch.has_capacity(1)) heddle_call_host_unbatched({OperationKind::kYield}, 0, 0, 0);
   bool is_changed = false;
   const Word reply = apply_request(header, object, value, operand, is_changed);
   ++batch.operation_count;

@@ -97,7 +97,7 @@ class CodeCache {
                      constants_.get_free_bytes(), counters_.get_free_bytes()}) < kMebibyte;
   }
   // Optimized code leaves a reserve to the code that the program cannot run without.
-  bool has_room_to_optimize() const {
+  bool has_space_to_optimize() const {
     return optimized.main.get_free_bytes() > kMebibyte &&
            std::min(optimized.side.get_free_bytes(), cold.get_free_bytes() / 4) >
                get_part(0).size() / 2;

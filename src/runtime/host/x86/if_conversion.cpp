@@ -95,7 +95,7 @@ bool has_equal_successors(const Fragment& fragment, const Block& left, const Blo
 
 // The merged callback has no single guest address at which the budget could end, so an earlier one
 // must pay for it.
-bool can_prepay_callback(const Block& block) {
+bool can_charge_callback_early(const Block& block) {
   bool has_callback = false;
   for (const GuestOperation& operation : block.operations) {
     has_callback = operation.instruction.flow == Flow::kCallback ||
@@ -158,7 +158,7 @@ void merge_arms(const Arm& first, const Arm& second, Block& block) {
 
 bool convert_branch(const Fragment& fragment, Block& block) {
   if (block.successors.size() != 2 || block.operations.back().instruction.flow != Flow::kBranch ||
-      !can_prepay_callback(block)) {
+      !can_charge_callback_early(block)) {
     return false;
   }
   const Block& first = fragment.blocks[block.successors[0]];

@@ -97,7 +97,7 @@ void Translator::emit_counter(uint64_t guest_address, Entry& entry, StateSet fre
 
 uint64_t Translator::optimize_block(uint64_t guest_address) {
   Entry& entry = get_entry(guest_address);
-  if (!cache_.has_room_to_optimize()) return entry.basic_code;
+  if (!cache_.has_space_to_optimize()) return entry.basic_code;
   const auto get_execution_count = [&](uint64_t address) -> std::optional<uint64_t> {
     const auto known = entries_.find(address);
     if (known == entries_.end()) return std::nullopt;

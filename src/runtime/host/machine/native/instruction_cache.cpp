@@ -34,7 +34,7 @@ extern "C" uint64_t heddle_on_describe_instruction(const char* code, void* acces
   }
   mark_guest_range(to_address(access), entry.access.size(), kTouched | kWritten);
   std::memcpy(access, entry.access.data(), entry.access.size());
-  return get_control_block().atomic_batch.has_room(2) ? 1 : 0;
+  return get_control_block().atomic_batch.has_capacity(2) ? 1 : 0;
 }
 
 }  // namespace heddle::runtime
