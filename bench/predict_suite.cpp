@@ -33,6 +33,8 @@ struct Options {
   uint32_t warm_up_window_count = 2;
   // In schedules per thread of the program. Half as many come first, as the window's warm-up.
   uint64_t window_size = 4;
+  // Whether each window of a chain is a whole subtree, which may not fit into the cache.
+  bool runs_whole_subtrees = false;
   bool prints_samples = false;
   bool uses_replay = false;
 };
@@ -95,6 +97,7 @@ class Job {
     const bool is_chain = chain_index + 1 < schedule.prefix.size() &&
                           !schedule.prefix[chain_index].choice.is_deviation();
     const uint32_t total_count = options.warm_up_window_count + options.window_count;
+    const bool is_whole = is_chain && options.runs_whole_subtrees;
     Measurement total;
     std::optional<TreeWalk> walk;
     for (uint32_t window = 0; window < total_count; ++window) {
@@ -102,11 +105,13 @@ class Job {
         Prefix key = schedule.prefix;
         for (PrefixEntry& entry : std::span(key).subspan(is_chain ? chain_index : key.size()))
           entry.step = std::max(entry.step + total_count / 2, window) - window;
+        if (is_whole) key.resize(chain_index + 1);
         record_hashes_.clear();
-        walk.emplace(schedule.preemption_count, limits_.max_switches, KeyRange{std::move(key)});
+        walk.emplace(schedule.preemption_count, limits_.max_switches,
+                     is_whole ? get_subtree_range(key) : KeyRange{key});
       }
-      run_window(*walk, window_size / 2);
-      const Measurement measurement = run_window(*walk, window_size);
+      if (!is_whole) run_window(*walk, window_size / 2);
+      const Measurement measurement = run_window(*walk, is_whole ? UINT64_MAX : window_size);
       if (window >= options.warm_up_window_count) total.add_measurement(measurement);
     }
     return total;
@@ -246,6 +251,8 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--windows", options.window_count, "Measured windows per chain");
   app.add_option("--warm-up-windows", options.warm_up_window_count);
   app.add_option("--window-size", options.window_size, "Measured schedules per window and thread");
+  app.add_flag("--whole-subtrees", options.runs_whole_subtrees,
+               "Run each window of a chain from the start to the end of its subtree");
   app.add_flag("--print-samples", options.prints_samples);
   app.add_flag("--replay", options.uses_replay,
                "Use the reference executor, for its record hashes");
