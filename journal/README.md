@@ -36,6 +36,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Running ahead instead of remembering traces](running-ahead.md)
 - [Sharing segments between the slots of a machine](shared-segments.md)
 - [The cache's memory budget](cache-budget.md)
+- [Evicting segments by their cost per byte](eviction-by-cost.md)
 - [When `auto` memoizes and when it replays](executor-selection.md)
 - [Review of the default executor](executor-review.md)
 - [Snapshots under deviations before the first thread](early-deviation-snapshots.md)

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "unit/memoization/random_sets.h"
+#include "unit/memoization/tracked_memory.h"
 
 namespace heddle::runtime {
 namespace {
@@ -27,12 +28,6 @@ class VersionedMemoryTest : public testing::TestWithParam<int> {
   ~VersionedMemoryTest() override {
     memory_.roll_back(0);
     memory_.forget_images();
-  }
-
-  static VersionedMemory& get_memory() {
-    static VersionedMemory memory;
-    if (page_tracker->prepare_page == nullptr) memory.start_tracking({});
-    return memory;
   }
 
   // Few distinct values make matches likely.
@@ -71,7 +66,7 @@ class VersionedMemoryTest : public testing::TestWithParam<int> {
 
   const uint64_t first_page_ = kHeaps.get_slot(GetParam()).begin / kPageSize;
   RandomSets random_{static_cast<uint64_t>(GetParam())};
-  VersionedMemory& memory_ = get_memory();
+  VersionedMemory& memory_ = get_tracked_memory();
   InternTable<RegionImage> images_;
   RegionImageBuilder builder_;
   Pages expected_{};

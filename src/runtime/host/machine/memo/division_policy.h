@@ -9,6 +9,8 @@ namespace heddle::runtime {
 
 // See runtime_api::Configuration::ignores_measured_costs.
 inline bool ignores_measured_division_costs = false;
+// Replaces the measured time of a segment then.
+inline constexpr uint64_t kTypicalTicksPerAccess = 10;
 
 // For the segments that start at one position in one thread's code.
 class DivisionPolicy {
@@ -41,7 +43,6 @@ class DivisionPolicy {
   // A missed part takes this much longer per access than a whole segment.
   static constexpr double kPartCostRatio = 1.7;
   static constexpr double kTicksPerHit = 10'000;
-  static constexpr double kTypicalTicksPerAccess = 10;
   // A trial may lose the time of this many whole misses.
   static constexpr double kTrialMissCount = 3;
   static constexpr double kMaxCreditRatio = 16;

@@ -207,17 +207,20 @@ SegmentEntry* MemoizingMachine::find_entry(const SegmentKey& key) {
   SegmentEntry* entry = cache_.find_entry(key, memory_);
   if (entry != nullptr || !shared_cache_.has_peers() || is_cache_overflowing()) return entry;
   const PhaseTimer timer(counters_[kShareTicks]);
+  const uint64_t earlier_bytes = get_entry_bytes();
   std::unique_ptr<SegmentEntry> imported = shared_cache_.import_entry(key);
   if (imported == nullptr || (imported->result.request.header.service == Service::kEndPart &&
                               !watched_granules_->empty())) {
     return nullptr;
   }
   ++counters_[kImportCount];
+  set_cost(*imported, timer.get_elapsed_ticks(), earlier_bytes);
   return &cache_.add_entry(std::move(imported));
 }
 
 SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
   std::optional<PhaseTimer> timer(counters_[kRunTicks]);
+  const uint64_t earlier_bytes = get_entry_bytes();
   is_in_segment_ = true;
   auto fused_steps = fusion_plan_ != nullptr ? std::make_unique<FusedSteps>() : nullptr;
   SegmentResult result =
@@ -243,11 +246,24 @@ SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
   ++counters_[kMissCount];
   const uint64_t tick_count = segment_.site->miss_tick_count =
       run_tick_count + timer->get_elapsed_ticks();
+  set_cost(entry, tick_count, earlier_bytes);
   // A refusal may depend on this process's use of memory.
   if (request.header.service < Service::kRefuse && entry.fused_steps == nullptr) {
     entry.usage.unexported_tick_count = tick_count;
   }
   return entry;
+}
+
+uint64_t MemoizingMachine::get_entry_bytes() {
+  return get_heap_bytes() + memory_.get_store().get_size_bytes();
+}
+
+void MemoizingMachine::set_cost(SegmentEntry& entry, uint64_t tick_count, uint64_t earlier_bytes) {
+  constexpr uint64_t kMinTickCount = 4096;
+  if (ignores_measured_division_costs)
+    tick_count = kTypicalTicksPerAccess * entry.result.access_count;
+  entry.cost = {std::max(tick_count, kMinTickCount),
+                std::max(get_entry_bytes(), earlier_bytes + sizeof entry) - earlier_bytes};
 }
 
 void MemoizingMachine::protect_pages(PageRange pages, PageProtection protection) {

@@ -88,6 +88,7 @@ class MemoizingMachine final : public Machine {
   uint64_t get_miss_tick_count() const {
     return counters_[runtime_api::kRunTicks] + counters_[runtime_api::kRecordTicks];
   }
+  uint64_t get_kept_tick_count() const { return cache_.get_kept_tick_count(); }
   // A miss that is likely to raise get_miss_tick_count above `tick_count` then ends the schedule
   // with kNeedsReplay.
   void limit_misses(uint64_t tick_count) { max_miss_tick_count_ = tick_count; }
@@ -139,6 +140,10 @@ class MemoizingMachine final : public Machine {
   const SegmentResult& request_replay(const char* reason, const Context& context);
   SegmentEntry* find_entry(const SegmentKey& key);
   SegmentEntry& record_segment(const SegmentKey& key);
+  // Of the memory in which entries and their parts are stored.
+  uint64_t get_entry_bytes();
+  // `earlier_bytes` is the result of get_entry_bytes before `entry` was created.
+  void set_cost(SegmentEntry& entry, uint64_t tick_count, uint64_t earlier_bytes);
   // These two bring memory and the tape to the end of `entry`, and return its result. If the
   // segment has just run, `position` precedes its writes.
   const SegmentResult& follow_entry(SegmentEntry& entry);

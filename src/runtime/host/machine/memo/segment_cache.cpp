@@ -37,12 +37,13 @@ void SegmentCache::record_use(SegmentEntry& entry) {
 }
 
 SegmentEntry* SegmentCache::find_leaf(const SegmentKey& key, VersionedMemory& memory) {
-  last_path_hash_ = key.get_hash();
+  last_parent_hash_ = last_path_hash_ = key.get_hash();
   while (true) {
     const auto found = nodes_.find(last_path_hash_);
     if (found == nodes_.end()) return nullptr;
     const Node& node = found->second;
     if (node.entry != nullptr) return node.entry;
+    last_parent_hash_ = last_path_hash_;
     last_path_hash_ = combine_hashes(last_path_hash_, node.selector.read_value(memory));
   }
 }
@@ -52,50 +53,96 @@ SegmentEntry& SegmentCache::add_entry(std::unique_ptr<SegmentEntry> new_entry) {
   entry->usage.serial_number = is_cached_.size();
   is_cached_.push_back(true);
   record_use(*entry);
-  uint64_t path_hash = last_path_hash_;
-  Node& node = nodes_[path_hash];
+  Node& node = nodes_[last_path_hash_];
   if (SegmentEntry* sibling = node.entry) {
     if (const auto difference = entry->inputs.find_difference(sibling->inputs)) {
-      node = {nullptr, difference->selector};
-      insert_entry(combine_hashes(path_hash, difference->other_value), sibling);
-      path_hash = combine_hashes(path_hash, difference->own_value);
+      node = {nullptr, difference->selector, last_parent_hash_};
+      insert_entry(last_path_hash_, combine_hashes(last_path_hash_, difference->other_value),
+                   sibling);
+      insert_entry(last_path_hash_, combine_hashes(last_path_hash_, difference->own_value), entry);
+      return *entry;
     }
   }
-  insert_entry(path_hash, entry);
+  insert_entry(last_parent_hash_, last_path_hash_, entry);
   return *entry;
 }
 
-void SegmentCache::insert_entry(uint64_t path_hash, SegmentEntry* entry) {
+void SegmentCache::insert_entry(uint64_t parent_hash, uint64_t path_hash, SegmentEntry* entry) {
   entry->usage.path_hash = path_hash;
-  nodes_[path_hash] = {entry};
+  nodes_[path_hash] = {entry, {}, parent_hash};
+}
+
+std::vector<bool> SegmentCache::select_evicted_entries() const {
+  struct Candidate {
+    double weighted_age;
+    uint64_t size_bytes;
+    size_t index;
+  };
+  std::vector<Candidate> candidates;
+  candidates.reserve(entries_.size());
+  uint64_t total_bytes = 0;
+  for (const std::unique_ptr<SegmentEntry>& entry : entries_) {
+    // An entry ages more slowly if it was used again, or saves much time per byte.
+    // journal/eviction-by-cost.md compares the exponents.
+    const double bytes_per_tick =
+        static_cast<double>(entry->cost.size_bytes) / static_cast<double>(entry->cost.tick_count);
+    const double weighted_age = static_cast<double>(use_count_ - entry->usage.last_use) *
+                                bytes_per_tick * bytes_per_tick /
+                                static_cast<double>(1 + std::bit_width(entry->usage.hit_count));
+    total_bytes += entry->cost.size_bytes;
+    candidates.push_back({weighted_age, entry->cost.size_bytes, candidates.size()});
+  }
+  std::ranges::sort(candidates, std::greater(), &Candidate::weighted_age);
+  std::vector<bool> is_evicted(entries_.size());
+  uint64_t evicted_bytes = 0;
+  for (auto candidate = candidates.begin(); 3 * evicted_bytes < total_bytes; ++candidate) {
+    is_evicted[candidate->index] = true;
+    evicted_bytes += candidate->size_bytes;
+  }
+  return is_evicted;
+}
+
+void SegmentCache::erase_entry(std::unique_ptr<SegmentEntry> entry) {
+  is_cached_[entry->usage.serial_number] = false;
+  const auto node = nodes_.find(entry->usage.path_hash);
+  if (node != nodes_.end() && node->second.entry == entry.get()) {
+    nodes_.erase(entry->usage.path_hash);
+  }
+}
+
+void SegmentCache::prune_nodes() {
+  decltype(nodes_) kept_nodes;
+  for (const std::unique_ptr<SegmentEntry>& entry : entries_) {
+    auto node = nodes_.find(entry->usage.path_hash);
+    while (node != nodes_.end() && kept_nodes.insert(*node).second) {
+      node = nodes_.find(node->second.parent_hash);
+    }
+  }
+  nodes_ = std::move(kept_nodes);
 }
 
 void SegmentCache::evict_entries(const EvictionHandler& handle_eviction) {
-  // An entry that was used again ages more slowly.
-  const auto get_age = [&](const std::unique_ptr<SegmentEntry>& entry) {
-    return (use_count_ - entry->usage.last_use) / (1 + std::bit_width(entry->usage.hit_count));
-  };
-  const auto middle = entries_.begin() + std::ssize(entries_) / 2;
-  std::ranges::nth_element(entries_, middle, {}, get_age);
-  for (const std::unique_ptr<SegmentEntry>& entry : std::span(middle, entries_.end())) {
-    handle_eviction(*entry);
-    is_cached_[entry->usage.serial_number] = false;
-    const auto node = nodes_.find(entry->usage.path_hash);
-    if (node != nodes_.end() && node->second.entry == entry.get())
-      nodes_.erase(entry->usage.path_hash);
-  }
-  entries_.erase(middle, entries_.end());
+  constexpr size_t kPrefetchDistance = 4;
+  const std::vector<bool> is_evicted = select_evicted_entries();
   last_entry_ = nullptr;
-  for (const std::unique_ptr<SegmentEntry>& entry : entries_) {
-    entry->links.successor = nullptr;
-    entry->links.has_stable_successor = false;
+  kept_tick_count_ = 0;
+  // In the order of creation, consecutive entries mostly free adjacent blocks.
+  for (size_t index = 0; index < entries_.size(); ++index) {
+    if (const size_t next = index + kPrefetchDistance; next < entries_.size() && is_evicted[next]) {
+      prefetch_bytes(entries_[next].get(), sizeof(SegmentEntry));
+    }
+    std::unique_ptr<SegmentEntry>& entry = entries_[index];
+    if (is_evicted[index]) {
+      handle_eviction(*entry);
+      erase_entry(std::move(entry));
+    } else {
+      entry->links = {};
+      kept_tick_count_ += entry->cost.tick_count;
+    }
   }
-  // Inner nodes outlive their leaves. Start over when they are most of the table.
-  if (nodes_.size() > 16 * entries_.size() + 250'000) {
-    nodes_ = decltype(nodes_)();
-    entries_.clear();
-    is_cached_.assign(is_cached_.size(), false);
-  }
+  std::erase(entries_, nullptr);
+  // Inner nodes outlive their leaves, so that a segment mostly gets its earlier path hash again.
+  if (nodes_.size() > 4 * entries_.size() + min_pruned_node_count_) prune_nodes();
 }
 
 }  // namespace heddle::runtime

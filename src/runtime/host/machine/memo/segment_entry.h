@@ -170,6 +170,11 @@ struct SegmentEntry {
     SegmentEntry* successor = nullptr;
     bool has_stable_successor = false;
   } links;
+  // For the eviction.
+  struct Cost {
+    uint64_t tick_count = 1;  // Of running and recording the segment, or of importing it.
+    uint64_t size_bytes = 1;  // Without the parts that other entries had stored before.
+  } cost;
 
   void prefetch_followed_members() const {
     // The entry is aligned to 16 bytes.
