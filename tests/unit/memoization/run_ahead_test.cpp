@@ -56,8 +56,8 @@ class RunAheadTest : public testing::Test {
       [this](const Prefix& prefix, auto& result) { return try_schedule(prefix, result); }};
 };
 
-TEST(SubtreeSizeMonitorTest, OnlySubtreesThatSpanAnEvictionIntervalExceedTheCache) {
-  constexpr uint64_t kSchedulesPerEviction = 100;
+TEST(SubtreeSizeMonitorTest, OnlySubtreesThatCostMoreThanTheKeptSegmentsExceedTheCache) {
+  constexpr uint64_t kKeptTickCount = 100'000;
   SubtreeSizeMonitor monitor;
   uint64_t total_count = 0;
   uint32_t first_step = 1000;
@@ -65,14 +65,14 @@ TEST(SubtreeSizeMonitorTest, OnlySubtreesThatSpanAnEvictionIntervalExceedTheCach
     for (; subtree_count != 0; --subtree_count, --first_step) {
       for (uint32_t child = 0; child < child_count; ++child) {
         ++total_count;
-        monitor.record_schedule({{first_step, 1}, {2000 + child, 0}}, 1000 * total_count,
-                                total_count / kSchedulesPerEviction);
+        monitor.record_schedule({{first_step, 1}, {2000 + child, 0}}, 1000 * total_count);
       }
     }
-    return monitor.exceeds_cache();
+    return monitor.exceeds_cache(kKeptTickCount);
   };
   EXPECT_FALSE(explore_subtrees(10, 60));
   EXPECT_TRUE(explore_subtrees(1, 200));
+  EXPECT_FALSE(monitor.exceeds_cache(0));
   EXPECT_TRUE(explore_subtrees(12, 1));
   EXPECT_FALSE(explore_subtrees(30, 10));
 }
@@ -90,6 +90,14 @@ TEST_F(RunAheadTest, UnrelatedSubtreeIsDropped) {
   const uint32_t attempt_count = attempt_counts_[{20, 2}];
   EXPECT_GT(attempt_count, 0U);
   EXPECT_LT(attempt_count, 3 * kChildCount);
+}
+
+TEST_F(RunAheadTest, ChainTriesNoSwitchToAnotherThread) {
+  explore_subtree({3, 2});
+  attempt_counts_.clear();
+  explore_subtree({2, 2});
+  EXPECT_FALSE(attempt_counts_.empty());
+  for (const auto& [entry, count] : attempt_counts_) EXPECT_EQ(entry.choice, Choice(2));
 }
 
 TEST_F(RunAheadTest, SearchAmongManyUnrelatedSubtreesEnds) {

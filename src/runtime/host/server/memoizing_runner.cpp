@@ -72,10 +72,9 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
       ++counters_[runtime_api::kRunAheadUseCount];
     } else {
       compute_result(prefix, request, result);
-      subtree_sizes_.record_schedule(prefix, machine_.get_miss_tick_count(),
-                                     counters_[runtime_api::kEvictionCount]);
+      subtree_sizes_.record_schedule(prefix, machine_.get_miss_tick_count());
       // While the subtrees fit into the cache, the order of the schedules costs nothing.
-      if (subtree_sizes_.exceeds_cache()) {
+      if (subtree_sizes_.exceeds_cache(machine_.get_kept_tick_count())) {
         run_ahead_.advance_partners(prefix, result.summary,
                                     machine_.get_miss_tick_count() - miss_tick_count,
                                     scheduler_.get_sync_state().thread_count);

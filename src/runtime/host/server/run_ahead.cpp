@@ -26,8 +26,7 @@ constexpr uint64_t kMaxFailuresPerSuccess = 8;
 
 }  // namespace
 
-void SubtreeSizeMonitor::record_schedule(const Prefix& prefix, uint64_t miss_tick_count,
-                                         uint64_t eviction_count) {
+void SubtreeSizeMonitor::record_schedule(const Prefix& prefix, uint64_t miss_tick_count) {
   if (prefix.size() >= 2 &&
       !std::ranges::equal(std::span(prefix).first(prefix.size() - 1), parent_)) {
     parent_.assign(prefix.begin(), prefix.end() - 1);
@@ -37,9 +36,6 @@ void SubtreeSizeMonitor::record_schedule(const Prefix& prefix, uint64_t miss_tic
   }
   last_schedule_ticks_ = miss_tick_count;
   max_tick_count_ = std::max(max_tick_count_, miss_tick_count - subtree_start_ticks_);
-  if (std::exchange(eviction_count_, eviction_count) != eviction_count) {
-    interval_tick_count_ = miss_tick_count - std::exchange(last_eviction_ticks_, miss_tick_count);
-  }
 }
 
 bool RunAhead::take_result(const Prefix& prefix, runtime_api::ScheduleResult& result) {
@@ -82,6 +78,10 @@ void RunAhead::enter_subtree(Prefix parent) {
   finished_partners_.erase(
       finished_partners_.begin(),
       is_new_range ? finished_partners_.end() : finished_partners_.lower_bound(parent));
+  // In key order, the switches to the other threads at one step precede the previous step.
+  if (parent.size() == 1 && parent_.size() == 1 && !is_new_range) {
+    is_in_chain_ = parent[0].choice == parent_[0].choice;
+  }
   parent_ = std::move(parent);
   partners_.clear();
   tried_candidate_count_ = 0;
@@ -98,7 +98,8 @@ void RunAhead::find_partners(ThreadId thread_count) {
   const uint32_t first_step = parent_.size() > 1 ? parent_.rbegin()[1].step + 1 : 0;
   const uint32_t max_distance =
       std::min(kMaxPartnerDistance, own.step - std::min(own.step, first_step));
-  const uint32_t other_count = own.choice.is_deviation() ? 0 : thread_count * (max_distance + 1);
+  const uint32_t other_count =
+      is_in_chain_ || own.choice.is_deviation() ? 0 : thread_count * (max_distance + 1);
   while (partners_.size() < kMaxPartnerCount && is_within_budget(kSearchPercent) &&
          tried_candidate_count_ < max_distance + other_count) {
     const runtime_api::PhaseTimer timer(spent_tick_count_);

@@ -17,25 +17,22 @@
 
 namespace heddle::runtime {
 
-// Tells whether the segments of a subtree are evicted before the next subtree needs them. The cost
-// of misses stands for the size of their segments.
+// Tells whether the segments of a subtree are evicted before the next subtree needs them. Amounts
+// of segments are measured by the cost of their misses.
 class SubtreeSizeMonitor {
  public:
   // Call after each schedule that has run. `miss_tick_count` is the cost of all misses so far.
-  void record_schedule(const Prefix& prefix, uint64_t miss_tick_count, uint64_t eviction_count);
-  // An eviction drops half of the cache, so one interval between two of them survives.
-  bool exceeds_cache() const {
-    return interval_tick_count_ != 0 && max_tick_count_ >= interval_tick_count_;
+  void record_schedule(const Prefix& prefix, uint64_t miss_tick_count);
+  // `kept_tick_count` is the cost of the segments that the last eviction has kept, or 0 before it.
+  bool exceeds_cache(uint64_t kept_tick_count) const {
+    return kept_tick_count != 0 && max_tick_count_ >= kept_tick_count;
   }
 
  private:
   Prefix parent_;
-  uint64_t eviction_count_ = 0;
   // Values of `miss_tick_count`.
   uint64_t last_schedule_ticks_ = 0;
   uint64_t subtree_start_ticks_ = 0;
-  uint64_t last_eviction_ticks_ = 0;
-  uint64_t interval_tick_count_ = 0;
   uint64_t max_tick_count_ = 0;  // Of the recent subtrees.
 };
 
@@ -95,6 +92,7 @@ class RunAhead {
 
   // Of the current subtree, which is the children of parent_.
   Prefix parent_;
+  bool is_in_chain_ = false;  // If so, the switches to other threads go to other executors.
   std::list<Partner> partners_;
   uint32_t tried_candidate_count_ = 0;
   // These four are halved for each new subtree.
