@@ -109,6 +109,31 @@ The second took 53, 40 and 70 s before, and 34, 37 and 35 s after. The 24 s of a
 A child is now compared with the steps of the root or of another ancestor that its own executor has run, as under the memoizer. The later passes still run each ancestor again.
 A chunk names the workers whose records it has. Without that, a faulty worker's record survived `resume --without-worker` in the chunks of others, and the run stayed incomplete.
 
+### What stands between 24 s and the result
+
+Measured at 2231b9e2, without a change of the code. The real clusters had 200 connected workers of `load_generator` before the submission, on five cores of a machine with a load average of 40 to 60.
+
+| | 2,322 schedules, no `max_switches` | 2,586 schedules, `max_switches` 2 |
+|---|---|---|
+| Schedules by prefix length | 1, 21, 214, 840, 938, 308 | 1, 75, 2,510 |
+| The schedules alone, evenly spread | 23.2 s | 25.9 s |
+| All executions, evenly spread (`report --timing`) | 27.9 and 28.1 s | 28.9 s |
+| Simulated, eight seeds | 32.7 to 43.9 s, median 38.4 | 32.4 to 35.9 s, median 33.1 |
+| Real, two runs | 41.6 and 44.0 s | 38.0 and 41.0 s |
+| Of which a worker downloads and prepares the program, on average | 3.7 and 7.3 s | 3.7 and 7.7 s |
+
+Without the download, which 200 workers here do on five cores, the real runs lie within the simulation's range. So the transport and the storage add nothing.
+
+**24 s cannot be reached by any division.** A schedule's children are known only when it has run. The root and the first level therefore take 4 s in which at most 21 or 75 workers find a new schedule, and the
+remaining 2,300 or 2,510 schedules take 12 or 13 rounds of 2 s. That is 28 and 30 s. The passes repeat about 270 schedules of the first tree, which adds a round.
+
+The medians are 8 and 3 s above those limits. The executions per 2 s show where:
+
+- **The start.** A range is split only once its executor has timed a schedule other than the root, and a higher pass waits for the estimate of the lower one. With six of the seeds, the first tree has fewer than 130 busy workers from 4 to 8 s.
+- **The end.** A small subtree may be three levels deep, and each level takes a round. In the worst seeds, fewer than 40 workers are busy in the last five rounds.
+
+The root's duration as a first estimate would save one round. It was not tried: it includes the start of the process and has no cached segment, so the first splits of a program with fast schedules would be too fine.
+
 ## The stress scripts
 
 At 78809d8, `many_distinct_bugs.py` gave a factor of 6.0, `large_input_file.py` 14 s at first and then 3.0 s, against 1.5 s without the file, `many_programs.py` 1.4 and 0.7 ms per program, and `status_with_divergence.py` no failure in 116 calls (one run each, four loaded cores).
