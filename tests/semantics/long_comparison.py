@@ -103,6 +103,22 @@ def list_allocation_programs(batch_index):
     return [{"command": [binary, batch_index], "max_switches": 2}]
 
 
+def list_recovery_programs(batch_index):
+    options = make_compile_options(batch_index % 8)
+    binary = compile_program("fixtures/random_recoveries.c", **options)
+    faults = [["crash"], ["power_loss"], ["write", "sync", "power_loss"], ["metadata", "crash"]]
+    return [
+        {
+            "command": [binary, seed],
+            "recovery_arguments": [seed, "recover"],
+            "faults": faults[seed % 4],
+            "file_system": "posix" if seed % 3 == 0 else "ordered",
+            "bound": 2 if seed % 5 < 2 else 1,
+        }
+        for seed in list_batch_seeds(batch_index, 10)
+    ]
+
+
 FAMILIES = {
     "conflicts": list_conflict_programs,
     "library_calls": list_library_programs,
@@ -113,6 +129,7 @@ FAMILIES = {
     "stripes": list_stripe_programs,
     "searches": list_search_programs,
     "allocations": list_allocation_programs,
+    "recoveries": list_recovery_programs,
     "memory": list_memory_programs,
 }
 
