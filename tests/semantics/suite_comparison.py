@@ -13,8 +13,9 @@ import tempfile
 from support.paths import BINARY_DIRECTORY
 
 SAMPLE_OPTIONS = ["--samples=1", "--windows=3", "--warm-up-windows=0", "--window-size=2"]
-# HEDDLE_JOB_MEMORY_MIB of each run of `auto`. With the second, the cache has at most 37 MiB.
-JOB_MEMORY_SIZES_MIB = (1024, 200)
+# HEDDLE_JOB_MEMORY_MIB of each run of `auto`. The second evicts every few schedules. With less,
+# the replication tests would not fit into the cache, and so would be replayed.
+JOB_MEMORY_SIZES_MIB = (1024, 400)
 
 
 def read_rows(suite, options, job_memory_mib):
