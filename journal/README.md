@@ -72,6 +72,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Checking array indexes](array-indexes.md)
 - [A kernel model in the guest](kernel-model.md)
 - [Programs of several processes](processes.md)
+- [A kill between two stores](store-steps.md)
 - [Commands as a dialogue with the kernel model](commands.md)
 - [Exec by ordinary writes](exec.md)
 - [Slow time for servers whose work is finite](slow-time.md)

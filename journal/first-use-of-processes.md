@@ -38,6 +38,6 @@ They fail in 20% to 99% of native runs, so repeating each seeded bug natively is
 
 [test_process_limits.py](../tests/semantics/test_process_limits.py) has an expected failure for each, and [known issues](../docs/users/known-issues.md) a line.
 The most important is a `kill` between two plain stores to a shared mapping. A test of a robust mutex passes without its repair after `EOWNERDEAD`,
-unless the critical section has a visible operation between its stores.
+unless the critical section has a visible operation between its stores. That was [fixed later](store-steps.md).
 
 A shell loop that polls for a file every 10 ms costs about 2 core-seconds per schedule.

@@ -91,9 +91,10 @@ struct InputTree {
 struct DeathRules {
   std::vector<uint64_t> expected_sites;  // These failures end only the child.
   uint64_t hidden_site = 0;              // For a control schedule: this one looks like exit code 0.
+  bool has_store_steps = false;          // A child's plain stores to shared mappings are steps.
 
   bool operator==(const DeathRules&) const = default;
-  void visit_fields(auto& visit) { visit(expected_sites, hidden_site); }
+  void visit_fields(auto& visit) { visit(expected_sites, hidden_site, has_store_steps); }
 };
 
 struct Configuration {
@@ -383,6 +384,9 @@ struct ScheduleSummary {
   bool is_reused = false;
   bool has_read_cpu_count = false;
   bool has_batched_atomics = false;
+  // It has both a shared mapping and a child, so it may depend on DeathRules::has_store_steps.
+  bool has_sharing_child = false;
+  uint8_t restriction_mask = 0;  // As in Record.
   // The time that has passed while threads worked, after all had once been blocked. It saturates.
   uint16_t late_work_time_ms = 0;
   // The limit that has caused the first finding, unless the schedule's state was repeating.

@@ -300,6 +300,21 @@ CASES = [
         expected_kinds=[],
         options=["--max-switches=0", "--max-switch-step=4", "--executor=replay"],
     ),
+    *define_cases(
+        "kill_of_child_in_private_loop",
+        "a loop of private accesses never lets the parent run",
+        """static volatile int* counter;
+        static void count_forever(void) { for (;;) *counter = *counter + 1; }
+        int main(void) {
+          static int private_counter;
+          counter = IS_AFFECTED ? &private_counter : map_shared_memory(4096);
+          const pid_t child = start_child(count_forever);
+          usleep(1000);
+          kill_child(child);
+        }""",
+        expected_kinds=[],
+        options=["--max-switches=0", "--max-step-accesses=100000"],
+    ),
 ]
 
 

@@ -80,7 +80,8 @@ std::string describe_effect(const runtime_api::ScheduleResult& result,
     case ChoiceKind::kShortTransfer:
       if (deviation.step_index < result.steps.size() &&
           result.steps[deviation.step_index].operation == OperationKind::kProcessExit) {
-        return "ends a pending write of the killed process at the first page boundary of the file";
+        return fmt::format("ends a pending write of the killed process at its page boundary {}",
+                           deviation.choice.get_index() + 1);
       }
       return deviation.newer_store_step == runtime_api::Deviation::kNoStep
                  ? "moves only 1,448 bytes of the stream"

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "search/schedule/restriction.h"
+
 namespace heddle {
 namespace {
 
@@ -17,21 +19,37 @@ bool has_failed(const runtime_api::ScheduleResult& result) {
          });
 }
 
+bool needs_store_steps(const runtime_api::ScheduleResult& root) {
+  return root.summary.has_sharing_child &&
+         ((root.summary.restriction_mask & kKillRestriction) != 0 ||
+          std::ranges::count(root.findings, Outcome::kHang, &runtime_api::RawFinding::kind) != 0);
+}
+
 }  // namespace
 
-runtime_api::DeathRules find_expected_deaths(const RootRunner& run_root) {
+bool may_depend_on_death_rules(const runtime_api::ScheduleResult& result) {
+  return result.death_site != 0 || result.summary.has_sharing_child;
+}
+
+runtime_api::DeathRules find_death_rules(const RootRunner& run_root) {
   runtime_api::DeathRules candidates;
   runtime_api::ScheduleResult root = run_root(candidates);
-  while (root.death_site != 0 && candidates.expected_sites.size() < kMaxSiteCount) {
-    candidates.expected_sites.push_back(root.death_site);
-    root = run_root(candidates);
+  for (;; root = run_root(candidates)) {
+    if (!candidates.has_store_steps && needs_store_steps(root)) {
+      candidates.has_store_steps = true;
+    } else if (root.death_site != 0 && candidates.expected_sites.size() < kMaxSiteCount) {
+      candidates.expected_sites.push_back(root.death_site);
+    } else {
+      break;
+    }
   }
   // The root cannot be judged, so its refusal is the verdict.
   if (root.summary.status == runtime_api::ScheduleStatus::kRefused) return candidates;
-  runtime_api::DeathRules rules;
+  runtime_api::DeathRules rules{{}, 0, candidates.has_store_steps};
   if (has_failed(root)) return rules;
   for (const uint64_t site : candidates.expected_sites) {
-    const runtime_api::ScheduleResult control = run_root({candidates.expected_sites, site});
+    const runtime_api::ScheduleResult control =
+        run_root({candidates.expected_sites, site, candidates.has_store_steps});
     if (control.summary.status == runtime_api::ScheduleStatus::kExecuted && has_failed(control))
       rules.expected_sites.push_back(site);
   }

@@ -336,6 +336,7 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
   record.absent_paths = list_absent_paths(record.prefix, result);
   record.has_read_cpu_count = summary.has_read_cpu_count && record.prefix.empty();
   record.has_batched_atomics = summary.has_batched_atomics;
+  record.restriction_mask = summary.restriction_mask;
   if (!result.restricted_loops.empty()) {
     record.restricted_loops = locate_stacks(result.restricted_loops);
   }

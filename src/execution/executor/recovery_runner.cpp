@@ -64,6 +64,7 @@ void join_summaries(const runtime_api::ScheduleSummary& earlier,
   later.is_reused |= earlier.is_reused;
   later.has_read_cpu_count |= earlier.has_read_cpu_count;
   later.has_batched_atomics |= earlier.has_batched_atomics;
+  later.restriction_mask |= earlier.restriction_mask;
   later.approached_limits |= earlier.approached_limits;
 }
 

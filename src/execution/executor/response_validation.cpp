@@ -60,7 +60,8 @@ bool is_valid_result(const Prefix& prefix, const runtime_api::ScheduleResult& re
   return summary.status <= runtime_api::ScheduleStatus::kNeedsReplay &&
          are_valid_booleans(summary.reached_step_limit, summary.fairness_excluded_choice,
                             summary.reached_loop_limit, summary.has_failed_check, summary.is_reused,
-                            summary.has_read_cpu_count, summary.has_batched_atomics) &&
+                            summary.has_read_cpu_count, summary.has_batched_atomics,
+                            summary.has_sharing_child) &&
          result.absent_paths.size() <= runtime_api::kMaxAbsentPathCount &&
          std::ranges::all_of(result.steps, is_valid_step) &&
          std::ranges::all_of(result.deviations, &Choice::is_valid,

@@ -232,10 +232,10 @@ std::string TestProcess::make_start_key() const {
   Manifest manifest = image_.get_manifest();
   manifest.arguments = std::move(options.command);
   manifest.root_fingerprint = 0;
-  return fmt::format("{} {} {} {} {} {} {}", image_.get_directory().string(),
-                     static_cast<int>(mode_), is_long_test_,
-                     fmt::join(death_rules_.expected_sites, ","), death_rules_.hidden_site,
-                     options.working_directory.string(), encode_manifest(manifest));
+  return fmt::format(
+      "{} {} {} {} {} {} {} {}", image_.get_directory().string(), static_cast<int>(mode_),
+      is_long_test_, fmt::join(death_rules_.expected_sites, ","), death_rules_.hidden_site,
+      death_rules_.has_store_steps, options.working_directory.string(), encode_manifest(manifest));
 }
 
 bool ignores_memoization_cost() { return std::getenv("HEDDLE_IGNORE_MEMOIZATION_COST") != nullptr; }
@@ -386,8 +386,7 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_starts(
   }
   std::vector<runtime_api::ScheduleResult> results = run_on_fitting_snapshot(request);
   if (mode_ != runtime_api::Mode::kDebug &&
-      std::ranges::any_of(results, &runtime_api::ScheduleResult::death_site) &&
-      update_death_rules()) {
+      std::ranges::any_of(results, may_depend_on_death_rules) && update_death_rules()) {
     stop_process();
     results = run_on_fitting_snapshot(request);
   }
@@ -424,14 +423,14 @@ runtime_api::ScheduleResult TestProcess::run_separate_root(
 bool TestProcess::update_death_rules() {
   if (!image_.get_death_rules())
     image_.set_death_rules(
-        find_expected_deaths(std::bind_front(&TestProcess::run_separate_root, this)));
+        find_death_rules(std::bind_front(&TestProcess::run_separate_root, this)));
   return *image_.get_death_rules() != death_rules_;
 }
 
 void TestProcess::measure_root_length() {
   runtime_api::ScheduleResult root = run_separate_root(death_rules_);
   // The length is that of the root under the final rules, whichever schedule has run first.
-  if (root.death_site != 0 && update_death_rules())
+  if (may_depend_on_death_rules(root) && update_death_rules())
     root = run_separate_root(*image_.get_death_rules());
   using enum ProgramImage::Length;
   image_.set_length((root.summary.approached_limits & kStepLimits) != 0 ? kLong : kShort);

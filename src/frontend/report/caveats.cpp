@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "search/schedule/fault_names.h"
+#include "search/schedule/restriction.h"
 
 namespace heddle {
 namespace {
@@ -13,6 +14,19 @@ namespace {
 constexpr std::string_view kNdebugCaveat = "assertions are compiled out (NDEBUG)";
 constexpr std::string_view kBatchCaveat =
     "races and memory errors are not checked beyond 8 times max_steps";
+
+struct RestrictionText {
+  Restriction restriction;
+  std::string_view name;
+  std::string_view caveat;
+};
+
+constexpr RestrictionText kRestrictionTexts[] = {
+    {kKillRestriction, "kill", "a kill does not fall between all stores and pages of a write"},
+    {kForkRestriction, "fork", "a fork does not fall between another thread's plain stores"},
+    {kCommandRestriction, "command", "no thread runs between the calls of a shell command"},
+    {kCrashRestriction, "crash", "a crash does not fall between one step's stores to a mapping"},
+};
 
 std::string describe_share(uint64_t count, uint64_t total_count, std::string_view plural_noun) {
   return fmt::format(" in {} of {} {}", format_count(count), format_count(total_count),
@@ -39,6 +53,14 @@ bool has_power_loss(const ProgramSpec& program) {
 
 }  // namespace
 
+std::vector<std::string_view> list_restriction_names(uint32_t restriction_mask) {
+  std::vector<std::string_view> names;
+  for (const RestrictionText& text : kRestrictionTexts) {
+    if ((restriction_mask & text.restriction) != 0) names.push_back(text.name);
+  }
+  return names;
+}
+
 std::vector<std::string> list_program_caveats(const RunReport& report, size_t program_index) {
   const ProgramSpec& program = report.run.programs[program_index];
   std::vector<std::string> caveats;
@@ -58,6 +80,10 @@ std::vector<std::string> list_program_caveats(const RunReport& report, size_t pr
     caveats.push_back(fmt::format("the suppressed race at {} is not fully interleaved", location));
   }
   if (report.result.programs[program_index].has_batched_atomics) caveats.emplace_back(kBatchCaveat);
+  for (const RestrictionText& text : kRestrictionTexts) {
+    if ((report.result.programs[program_index].restriction_mask & text.restriction) != 0)
+      caveats.emplace_back(text.caveat);
+  }
   return caveats;
 }
 
@@ -78,6 +104,14 @@ std::string format_run_caveats(const RunReport& report) {
   };
   uint32_t faults = 0;
   for (const ProgramSpec& program : report.run.programs) faults |= program.settings.faults;
+  std::string restrictions;
+  for (const RestrictionText& text : kRestrictionTexts) {
+    const auto is_restricted = [&](const ProgramResult& result) {
+      return (result.restriction_mask & text.restriction) != 0;
+    };
+    restrictions +=
+        format_caveat(text.caveat, std::ranges::count_if(report.result.programs, is_restricted));
+  }
   return format_caveat(describe_faults(faults),
                        std::ranges::count_if(report.run.programs, has_faults)) +
          format_caveat(kPowerLossCaveat,
@@ -86,7 +120,8 @@ std::string format_run_caveats(const RunReport& report) {
          format_caveat("suppressed races are not fully interleaved",
                        std::ranges::count_if(report.result.programs, has_uninterleaved_race)) +
          format_caveat(kBatchCaveat, std::ranges::count_if(report.result.programs,
-                                                           &ProgramResult::has_batched_atomics));
+                                                           &ProgramResult::has_batched_atomics)) +
+         restrictions;
 }
 
 }  // namespace heddle

@@ -16,4 +16,7 @@ std::vector<std::string> list_program_caveats(const RunReport& report, size_t pr
 std::string format_program_caveats(const RunReport& report, size_t program_index);
 std::string format_run_caveats(const RunReport& report);
 
+// For the JSON report. `restriction_mask` is as in Record.
+std::vector<std::string_view> list_restriction_names(uint32_t restriction_mask);
+
 }  // namespace heddle

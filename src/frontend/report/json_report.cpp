@@ -126,6 +126,7 @@ JsonObject build_program_json(const RunReport& report, size_t index) {
           {"absent_paths", result.absent_paths},
           {"has_read_cpu_count", result.has_read_cpu_count},
           {"has_batched_atomics", result.has_batched_atomics},
+          {"restrictions", list_restriction_names(result.restriction_mask)},
           {"reached_loop_limit", result.reached_loop_limit},
           {"suppressions", build_json_array(result.suppressions, build_suppression_json)},
           {"uninterleaved_races", result.uninterleaved_races},

@@ -75,7 +75,8 @@ enum class Service : uint8_t {
   // The next kCopyProcess copies the `value` bytes at `object`. If `operand` is 1, it shares them
   // instead, whatever other requests say.
   kInheritPages,
-  kClaimPages,  // Only the caller's process has the new mapping of `value` bytes at `object`.
+  kClaimPages,     // Only the caller's process has the new mapping of `value` bytes at `object`.
+  kChangeMapping,  // `operand` is the MappingChange of the `value` bytes at `object`.
   // Gives the new process `value` a copy of the private memory. Its thread starts by returning
   // `value` from this request, which returns 0 to the parent.
   kCopyProcess,
@@ -93,6 +94,9 @@ enum class Service : uint8_t {
   kLeaveProcess,  // Ends the caller, whose process has ended.
   // The thread numbers of the process `value`, which has ended, are free for other children.
   kRecycleProcess,
+  kRecordSharedMapping,  // The program has made a shared mapping that it may write to.
+  kRecordKill,           // A signal would have ended a child, if that had not ended before.
+  kReportRestriction,    // `value` is a Restriction. The host ignores one that has no effect.
 
   // These end the schedule.
   kAssertion,  // `object` is the expression, `value` the file and `operand` the line.
@@ -113,6 +117,14 @@ enum class ChildFailure : uint8_t {
 
 // How some memory is used by several running processes.
 enum class Inheritance : uint8_t { kNone, kCopied, kShared };
+
+// What the caller's process does to a mapping whose pages all processes can reach.
+enum class MappingChange : uint8_t {
+  kCreate,
+  kJoin,   // It maps the pages that another process has.
+  kLeave,  // It unmaps them, and they stay for another process.
+  kFree,   // It unmaps them as the last process.
+};
 
 enum class PageProtection : uint8_t {
   kReadWrite,

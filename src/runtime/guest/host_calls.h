@@ -10,6 +10,7 @@
 #include "runtime/guest/kernel/clocks.h"
 #include "runtime/guest/state.h"
 #include "search/schedule/choice.h"
+#include "search/schedule/restriction.h"
 
 namespace heddle::runtime {
 
@@ -34,6 +35,10 @@ inline std::optional<uint32_t> offer_deviation(ChoiceKind kind, uint32_t count =
       call_service(Service::kOfferDeviation, nullptr, static_cast<Word>(kind), count));
   if (reply == 0) return std::nullopt;
   return reply - 1;
+}
+
+inline void report_restriction(Restriction restriction) {
+  call_service(Service::kReportRestriction, nullptr, restriction);
 }
 
 // How long an operation may block.

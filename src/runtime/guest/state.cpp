@@ -74,6 +74,7 @@ void configure_guest(const ScheduleSettings& settings, bool is_sandboxed) {
     resolve_function(libc.register_ready_action, HEDDLE_READY_ACTION_SYMBOL);
     resolve_function(libc.construct_output_sentry, HEDDLE_OUTPUT_SENTRY_SYMBOL);
     resolve_function(libc.construct_input_sentry, HEDDLE_INPUT_SENTRY_SYMBOL);
+    resolve_function(libc.sync_with_stdio, HEDDLE_SYNC_WITH_STDIO_SYMBOL);
     resolve_addresses(guest_configuration.standard_streams,
                       {"_ZSt3cin", "_ZSt4cout", "_ZSt4cerr", "_ZSt4clog", "_ZSt4wcin", "_ZSt5wcout",
                        "_ZSt5wcerr", "_ZSt5wclog"});

@@ -23,6 +23,7 @@
 #define HEDDLE_READY_ACTION_SYMBOL "_ZNSt13__future_base13_State_baseV211_Make_ready6_M_setEv"
 #define HEDDLE_OUTPUT_SENTRY_SYMBOL "_ZNSo6sentryC1ERSo"
 #define HEDDLE_INPUT_SENTRY_SYMBOL "_ZNSi6sentryC1ERSib"
+#define HEDDLE_SYNC_WITH_STDIO_SYMBOL "_ZNSt8ios_base15sync_with_stdioEb"
 #define HEDDLE_RELEASE_EXCEPTION_SYMBOL "_ZNSt15__exception_ptr13exception_ptr10_M_releaseEv"
 
 namespace heddle::runtime {
@@ -56,6 +57,7 @@ struct GuestThread {
   const void* dynamic_thread_vector;  // A root of the leak check, since it is never freed.
   std::array<AcquiredOnce, kOnceSlotCount> acquired_onces;
   KeyValues keys;
+  std::array<uint16_t, 1021> shared_store_counts;  // By site; see sanitizer/shared_stores.h.
 };
 
 // The system libraries' versions of the functions that the runtime wraps.
@@ -77,6 +79,7 @@ struct LibcFunctions {
   void (*register_ready_action)(ThreadExitAction*);
   void (*construct_output_sentry)(void*, void*);
   void (*construct_input_sentry)(void*, void*, bool);
+  bool (*sync_with_stdio)(bool);
 };
 
 // Constant once the program runs.
@@ -89,6 +92,7 @@ struct alignas(kPageSize) GuestConfiguration {
   bool has_race_rules;      // As in runtime_api::Configuration. Only the host reads it.
   bool is_long_test;        // The same.
   bool may_batch_atomics;   // The same.
+  bool has_store_steps;     // As in runtime_api::DeathRules.
   bool has_program_tls;     // The program defines a thread-local variable.
   uint8_t failure_formats;  // From detect_failure_formats.
   pthread_t main_thread;

@@ -186,7 +186,8 @@ bool ChunkBuilder::add_record(const Record& record, std::string_view output, boo
     if (state_->header.scope.kind == ChunkKind::kCoverage) {
       encoded.spans = encode_spans(record.switch_points, record.prefix, state_->span_buffer);
     }
-    const bool has_caveats = !record.uninterleaved_races.empty() || record.has_batched_atomics;
+    const bool has_restrictions = record.has_batched_atomics || record.restriction_mask != 0;
+    const bool has_caveats = !record.uninterleaved_races.empty() || has_restrictions;
     const bool has_system_queries =
         !record.absent_paths.empty() || record.has_read_cpu_count || has_caveats;
     const bool has_queries = has_system_queries || record.queried_name_mask != 0;
@@ -204,7 +205,8 @@ bool ChunkBuilder::add_record(const Record& record, std::string_view output, boo
       if (has_queries) details_writer(record.queried_name_mask);
       if (has_system_queries) details_writer(record.absent_paths, record.has_read_cpu_count);
       if (has_caveats) details_writer(record.uninterleaved_races);
-      if (record.has_batched_atomics) details_writer(record.has_batched_atomics);
+      if (has_restrictions) details_writer(record.has_batched_atomics);
+      if (record.restriction_mask != 0) details_writer(record.restriction_mask);
     }
     if (record.reached_step_limit) encoded.flags |= kStepLimitFlag;
     if (record.fairness_excluded_choice) encoded.flags |= kFairnessFlag;

@@ -64,6 +64,7 @@ Record EncodedRecord::decode_record() const {
       record.has_read_cpu_count = decoded.has_read_cpu_count;
       record.uninterleaved_races = std::move(decoded.uninterleaved_races);
       record.has_batched_atomics = decoded.has_batched_atomics;
+      record.restriction_mask = decoded.restriction_mask;
     }
     record.reached_step_limit = has_flag(kStepLimitFlag);
     record.fairness_excluded_choice = has_flag(kFairnessFlag);

@@ -34,6 +34,7 @@ struct RecordFindings {
   bool has_read_cpu_count = false;
   std::vector<std::string> uninterleaved_races;
   bool has_batched_atomics = false;
+  uint8_t restriction_mask = 0;
 
   void visit_fields(auto& reader) {
     reader(findings, matched_suppressions);
@@ -44,6 +45,7 @@ struct RecordFindings {
     if (!reader.empty()) reader(absent_paths, has_read_cpu_count);
     if (!reader.empty()) reader(uninterleaved_races);
     if (!reader.empty()) reader(has_batched_atomics);
+    if (!reader.empty()) reader(restriction_mask);
   }
 };
 

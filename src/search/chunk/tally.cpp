@@ -65,6 +65,7 @@ void merge_counts(Tally& tally, const Tally& other, auto merge_count) {
   tally.queried_name_mask |= other.queried_name_mask;
   tally.has_read_cpu_count |= other.has_read_cpu_count;
   tally.has_batched_atomics |= other.has_batched_atomics;
+  tally.restriction_mask |= other.restriction_mask;
   tally.has_switch_points |= other.has_switch_points;
   tally.merge_examples(other);
   for (const auto& [key, group] : other.bugs) {
@@ -147,6 +148,7 @@ void TallyBuilder::count_record(const EncodedRecord& record) {
   tally_.queried_name_mask |= findings_.queried_name_mask;
   tally_.has_read_cpu_count |= findings_.has_read_cpu_count;
   tally_.has_batched_atomics |= findings_.has_batched_atomics;
+  tally_.restriction_mask |= findings_.restriction_mask;
   for (const std::string& path : findings_.absent_paths) ++tally_.absent_path_counts[path];
   for (const auto& [group, finding] : groups_) ++group->schedule_count;
   for (const std::string& rule : findings_.matched_suppressions) ++tally_.suppression_counts[rule];

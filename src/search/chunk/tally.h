@@ -28,6 +28,7 @@ struct Tally {
   bool has_read_cpu_count = false;
   std::map<std::string, uint64_t> uninterleaved_race_counts;  // By location.
   bool has_batched_atomics = false;
+  uint32_t restriction_mask = 0;
 
   // `other` must count a disjoint set of schedules.
   void merge_tally(const Tally& other);

@@ -107,6 +107,7 @@ struct Record {
   BlockedKind blocked_kind = BlockedKind::kOther;  // With `blocked_cause`.
   // Whether its end ran in batches, in which the detectors are off.
   bool has_batched_atomics = false;
+  uint8_t restriction_mask = 0;  // Restriction values.
 
   Outcome get_outcome() const { return findings.empty() ? Outcome::kPass : findings.front().kind; }
   bool operator==(const Record&) const = default;

@@ -25,7 +25,7 @@ HEDDLE_MAP_STRUCT(ChunkHeader, scope, range, record_count, statistics);
 HEDDLE_MAP_STRUCT(Tally, schedule_count, reused_count, fairness_excluded_choice, has_switch_points,
                   bugs, suppression_counts, restricted_loop_counts, reached_loop_limit,
                   queried_name_mask, example_outputs, absent_path_counts, has_read_cpu_count,
-                  uninterleaved_race_counts, has_batched_atomics);
+                  uninterleaved_race_counts, has_batched_atomics, restriction_mask);
 HEDDLE_MAP_STRUCT(ChildCounts, free_switch_count, preemption_count);
 HEDDLE_MAP_STRUCT(LengthSummary, schedule_count, digest, children);
 HEDDLE_MAP_STRUCT(RangeSummary, tally, children, blocked_children, primary_digest, ancestor_digest,

@@ -450,6 +450,7 @@ ProgramResult ProgramCoverage::make_result(ProgramResult counts, Tally tally) co
   for (const auto& [path, count] : tally.absent_path_counts) result.absent_paths.push_back(path);
   result.has_read_cpu_count = tally.has_read_cpu_count;
   result.has_batched_atomics = tally.has_batched_atomics;
+  result.restriction_mask = tally.restriction_mask;
   result.has_switch_points = tally.has_switch_points;
   result.statistics = statistics_;
   result.statistics.reused_count = tally.reused_count;

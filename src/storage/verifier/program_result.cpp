@@ -27,7 +27,8 @@ HEDDLE_MAP_STRUCT(ProgramResult, is_complete, completed_bound, completed_switche
                   suppressions, fairness_excluded_choice, has_switch_points, sample_count,
                   statistics, timing_assumptions, restricted_loops, reached_loop_limit,
                   queried_name_mask, absent_paths, has_read_cpu_count, sampled_bugs,
-                  uninterleaved_races, sampled_bug_chunk_ids, has_batched_atomics);
+                  uninterleaved_races, sampled_bug_chunk_ids, has_batched_atomics,
+                  restriction_mask);
 HEDDLE_MAP_STRUCT(PhaseTiming, core_count, median_ms, percentile_90_ms, last_ms);
 HEDDLE_MAP_STRUCT(CoreTiming, worker_name, slot_index, start_ms, end_ms, last_program_index, times);
 HEDDLE_MAP_STRUCT(RunTiming, worker_count, first_range_start, pass_ends, last_range_end, last_cores,

@@ -86,6 +86,7 @@ struct ProgramResult {
   // The chunks with the examples of sampled_bugs. The chunk set has only those that are coverage.
   std::vector<std::string> sampled_bug_chunk_ids;
   bool has_batched_atomics = false;  // As in Record, for any schedule.
+  uint32_t restriction_mask = 0;     // The same.
 
   size_t count_bugs() const { return bugs.size() + sampled_bugs.size(); }
   bool operator==(const ProgramResult&) const = default;

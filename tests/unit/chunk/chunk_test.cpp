@@ -46,6 +46,7 @@ Record make_random_root(std::mt19937_64& random) {
   if (random() % 4 == 0) record.absent_paths = {"/proc/stat", "/sys/block"};
   record.has_read_cpu_count = random() % 4 == 0;
   record.has_batched_atomics = random() % 5 == 0;
+  record.restriction_mask = random() % 5 == 0 ? random() % 16 : 0;
   record.reached_loop_limit = random() % 2 == 0;
   record.queried_name_mask = random() % 4 == 0 ? random() : 0;
   return record;

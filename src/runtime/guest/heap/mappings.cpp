@@ -113,6 +113,12 @@ Inheritance find_inheritance(AddressRange range) {
       call_service(Service::kFindInheritance, to_pointer(range.begin), range.size()));
 }
 
+void report_mapping_change(AddressRange addresses, MappingChange change) {
+  if (!guest_process.has_forked) return;
+  call_service(Service::kChangeMapping, to_pointer(addresses.begin), addresses.size(),
+               static_cast<Word>(change));
+}
+
 std::optional<int64_t> emulate_inherited_memory_call(const SystemCall& call) {
   if (!guest_process.has_forked) return std::nullopt;
   if (call.number == SYS_brk && call.arguments[0] != 0)
@@ -128,7 +134,11 @@ std::optional<int64_t> emulate_inherited_memory_call(const SystemCall& call) {
   if (inheritance == Inheritance::kNone) return std::nullopt;
   const bool is_copied = inheritance == Inheritance::kCopied;
   if (call.number == SYS_munmap) {
-    if (is_copied) call_service(Service::kFreePages, to_pointer(range.begin), range.size());
+    if (is_copied) {
+      call_service(Service::kFreePages, to_pointer(range.begin), range.size());
+    } else {
+      report_mapping_change(range, MappingChange::kLeave);
+    }
     return 0;
   }
   if (call.number != SYS_madvise || static_cast<int>(call.arguments[2]) == MADV_REMOVE) {

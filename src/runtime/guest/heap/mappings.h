@@ -13,6 +13,8 @@ std::optional<int64_t> emulate_mapping_call(const SystemCall& call);
 
 // Returns Inheritance::kNone while only one process runs.
 Inheritance find_inheritance(AddressRange range);
+// Tells the detector which processes may access `addresses`.
+void report_mapping_change(AddressRange addresses, MappingChange change);
 // The real mappings of inherited memory must not change, since other processes use them too.
 // Returns nothing for a call on other memory.
 std::optional<int64_t> emulate_inherited_memory_call(const SystemCall& call);

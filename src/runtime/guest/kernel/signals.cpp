@@ -198,7 +198,9 @@ int signal_processes(int selector, uint32_t signal) {
   for (ProcessId process : list_processes()) {
     if (!matches_selector(process, selector) || (selector == -1 && process == sender)) continue;
     result = 0;
-    if (signal != 0) send_signal(process, signal, describe_sender(process, SI_USER));
+    if (signal == 0) continue;
+    if (get_kernel_process(process).has_ended()) call_service(Service::kRecordKill);
+    send_signal(process, signal, describe_sender(process, SI_USER));
   }
   leave_ended_process();
   return result;

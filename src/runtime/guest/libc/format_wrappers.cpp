@@ -3,6 +3,7 @@
 #include "runtime/guest/libc/format_strings.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/libc/streams.h"
+#include "runtime/guest/sanitizer/shared_stores.h"
 
 namespace heddle::runtime {
 namespace {
@@ -83,12 +84,14 @@ HEDDLE_WRAPPER(int, vdprintf, int descriptor, const char* format, va_list argume
 }
 
 HEDDLE_WRAPPER(int, vsprintf, char* buffer, const char* format, va_list arguments) {
+  begin_library_store(buffer);
   return check_printed_text(buffer, SIZE_MAX,
                             print_checked(HEDDLE_LIBC(vsprintf), format, arguments, buffer));
 }
 
 HEDDLE_WRAPPER(int, vsnprintf, char* buffer, size_t capacity, const char* format,
                va_list arguments) {
+  begin_library_store(buffer);
   return check_printed_text(
       buffer, capacity, print_checked(HEDDLE_LIBC(vsnprintf), format, arguments, buffer, capacity));
 }

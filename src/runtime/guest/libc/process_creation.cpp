@@ -144,6 +144,7 @@ HEDDLE_REPLACEMENT(int, clone, int (*routine)(void*), void* /*stack*/, int flags
   if (flags != SIGCHLD) refuse_feature("clone with other flags than SIGCHLD");
   const auto id = static_cast<int>(fork_process(nullptr, nullptr));
   if (id == 0) _exit(routine(argument));
+  report_restriction(kForkRestriction);
   return id;
 }
 

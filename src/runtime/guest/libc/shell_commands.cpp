@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "runtime/guest/kernel/commands/command.h"
+#include "runtime/guest/kernel/processes/processes.h"
 #include "runtime/guest/kernel/signals.h"
 #include "runtime/guest/libc/cancellation_points.h"
 #include "runtime/guest/libc/libc_wrapper.h"
@@ -26,6 +27,14 @@ struct alignas(kPageSize) PipeStreams {
 constinit PipeStreams pipe_streams{};
 HEDDLE_PROCESS_VARIABLE(pipe_streams);
 
+// Linux keeps no status of a child whose parent ignores SIGCHLD, so the wait fails.
+int wait_for_shell(Command& command) {
+  const int status = command.wait_for_status();
+  if (!discards_child_statuses(get_kernel_process())) return status;
+  errno = ECHILD;
+  return -1;
+}
+
 // The code that follows the command gets a segment of its own.
 int end_command_segment(int result) {
   record_hidden_change();
@@ -41,7 +50,7 @@ HEDDLE_REPLACEMENT(int, system, const char* text) {
   const CancellationBlocker blocker(true);
   Command& command = Command::create_command("system");
   command.start_shell(check_string_read(text), std::nullopt, {}, true);
-  return end_command_segment(command.wait_for_status());
+  return end_command_segment(wait_for_shell(command));
 }
 
 HEDDLE_REPLACEMENT(FILE*, popen, const char* text, const char* mode) {
@@ -90,7 +99,7 @@ int close_stream(FILE* stream, int (*close_function)(FILE*)) {
   const int result = close_function(stream);
   pipe_streams.commands[index] = nullptr;
   const CancellationBlocker blocker(true);
-  const int status = end_command_segment(command.wait_for_status());
+  const int status = end_command_segment(wait_for_shell(command));
   return status != 0 ? status : result;
 }
 

@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "runtime/guest/host_calls.h"
+#include "runtime/guest/sanitizer/shared_stores.h"
 
 extern "C" {
 [[noreturn]] void __chk_fail();
@@ -56,7 +57,8 @@ HEDDLE_EXPORT int strcmp(const char* left, const char* right) {
 }
 
 HEDDLE_EXPORT void* mempcpy(void* destination, const void* source, size_t size) {
-  return static_cast<char*>(__builtin_memmove(destination, source, size)) + size;
+  return static_cast<char*>(__builtin_memmove(begin_library_store(destination), source, size)) +
+         size;
 }
 
 HEDDLE_EXPORT char* stpcpy(char* destination, const char* source) {
@@ -111,15 +113,18 @@ HEDDLE_EXPORT void qsort(void* elements, size_t count, size_t element_size,
   qsort_r(elements, count, element_size, std::bit_cast<__compar_d_fn_t>(compare), nullptr);
 }
 
-HEDDLE_EXPORT void bzero(void* destination, size_t size) { __builtin_memset(destination, 0, size); }
+HEDDLE_EXPORT void bzero(void* destination, size_t size) {
+  __builtin_memset(begin_library_store(destination), 0, size);
+}
 
 HEDDLE_EXPORT void bcopy(const void* source, void* destination, size_t size) {
-  __builtin_memmove(destination, source, size);
+  __builtin_memmove(begin_library_store(destination), source, size);
 }
 
 HEDDLE_EXPORT void* __memmove_chk(void* destination, const void* source, size_t size,
                                   size_t capacity) {
-  return __builtin_memmove(destination, source, check_capacity(size, capacity));
+  return __builtin_memmove(begin_library_store(destination), source,
+                           check_capacity(size, capacity));
 }
 
 HEDDLE_EXPORT void* __memcpy_chk(void* destination, const void* source, size_t size,
@@ -128,7 +133,7 @@ HEDDLE_EXPORT void* __memcpy_chk(void* destination, const void* source, size_t s
 }
 
 HEDDLE_EXPORT void* __memset_chk(void* destination, int byte, size_t size, size_t capacity) {
-  return __builtin_memset(destination, byte, check_capacity(size, capacity));
+  return __builtin_memset(begin_library_store(destination), byte, check_capacity(size, capacity));
 }
 
 HEDDLE_EXPORT void* __mempcpy_chk(void* destination, const void* source, size_t size,

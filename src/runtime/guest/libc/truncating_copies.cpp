@@ -2,6 +2,7 @@
 // these names. Under their own names, a configure script would also find them with an older glibc.
 
 #include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/guest/sanitizer/shared_stores.h"
 
 namespace heddle::runtime {
 namespace {
@@ -11,7 +12,7 @@ size_t copy_string(Character* destination, const Character* source, size_t capac
   const size_t length = get_length(check_string_read(source));
   if (capacity == 0) return length;
   const size_t copied_length = std::min(length, capacity - 1);
-  __builtin_memcpy(destination, source, copied_length * sizeof(Character));
+  __builtin_memcpy(begin_library_store(destination), source, copied_length * sizeof(Character));
   *check_array_write(destination + copied_length) = 0;
   return length;
 }

@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 
+#include "runtime/guest/kernel/faults/fault_policy.h"
 #include "runtime/guest/kernel/processes/start_image.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/libstdcxx/stream_checks.h"
@@ -118,6 +119,13 @@ HEDDLE_EXPORT void construct_input_sentry(void* sentry, void* stream,
 void construct_input_sentry(void* sentry, void* stream, bool keeps_spaces) {
   check_stream_operation(stream);
   guest_configuration.libc.construct_input_sentry(sentry, stream, keeps_spaces);
+}
+
+// A recovery run gets the output in the buffer of stdout, so std::cout must have no buffer of its
+// own. The standard only permits one.
+HEDDLE_EXPORT bool sync_with_stdio(bool is_synchronized) asm(HEDDLE_SYNC_WITH_STDIO_SYMBOL);
+bool sync_with_stdio(bool is_synchronized) {
+  return guest_configuration.libc.sync_with_stdio(is_synchronized || has_crash_faults());
 }
 
 }  // namespace heddle::runtime

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "runtime/guest/host_calls.h"
+#include "runtime/guest/sanitizer/shared_stores.h"
 #include "runtime/guest/state.h"
 
 // The linker defines the boundaries of this section.
@@ -95,8 +96,18 @@ HEDDLE_STEPPED_ACCESS uint64_t heddle_step_call(void* first, void* second, size_
   heddle_step_word(address, operation, size, check);
 }
 
+[[gnu::noinline]] void check_shared_store(void* address, uint8_t size, WordCallback check,
+                                          const void* site) {
+  if (!needs_store_step(address, site))
+    return check_accepted_word(address, kAtomicStore, size, check);
+  take_acceptance_flags();
+  heddle_step_word(address, kAtomicStore, size, check);
+}
+
 template <OperationKind kOperation, uint8_t kSize, WordCallback kCheck>
 void access_word(void* address) {
+  if (kOperation == kAtomicStore && shared_mappings.extent.contains(to_address(address)))
+    return check_shared_store(address, kSize, kCheck, __builtin_return_address(0));
   if (!may_be_accepted(address)) [[likely]]
     return kCheck(address);
   check_accepted_word(address, kOperation, kSize, kCheck);
@@ -104,9 +115,11 @@ void access_word(void* address) {
 
 template <OperationKind kOperation, RangeCallback kCheck>
 void access_range(void* address, size_t size) {
-  if (!may_be_accepted(address) || !needs_step(address, take_acceptance_flags()))
-    return kCheck(address, size);
-  heddle_step_range(address, size, kOperation, kCheck);
+  if ((may_be_accepted(address) && needs_step(address, take_acceptance_flags())) ||
+      (kOperation == kAtomicStore && needs_store_step(address, __builtin_return_address(0)))) {
+    return heddle_step_range(address, size, kOperation, kCheck);
+  }
+  kCheck(address, size);
 }
 
 void update_table_pointer(void** table_pointer, void* new_table) {
@@ -123,7 +136,10 @@ extern "C" uint64_t compare_bytes(void*, void*, size_t) asm("memcmp");
 template <MemoryFunction kFunction, OperationKind kOperation, bool kHasSecondPointer>
 uint64_t call_memory_function(void* first, void* second, size_t size) {
   const uint8_t flags = take_acceptance_flags();
-  const bool is_first_stepped = size != 0 && needs_step(first, flags);
+  const bool is_first_stepped =
+      size != 0 &&
+      (needs_step(first, flags) ||
+       (kOperation == kAtomicStore && needs_store_step(first, __builtin_return_address(0))));
   if (!is_first_stepped && (size == 0 || !kHasSecondPointer || !needs_step(second, flags)))
     return kFunction(first, second, size);
   const auto step_part = [&](size_t begin, size_t end) {

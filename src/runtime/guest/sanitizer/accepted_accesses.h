@@ -5,7 +5,8 @@
 // call of an access callback continues at its replacement here, which makes the step. Any other
 // call only sets a flag of the thread. If a rule can cover callees or variables, all other code
 // calls the replacements too. They pass an access on unless it is to such a variable or the flag is
-// set; then the host checks the stack, and the flag is cleared if no frame is accepted.
+// set; then the host checks the stack, and the flag is cleared if no frame is accepted. The
+// replacements also make the steps of shared_stores.h.
 #pragma once
 
 #include <algorithm>

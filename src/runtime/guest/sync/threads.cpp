@@ -255,6 +255,8 @@ void clear_recycled_thread(ThreadId id) {
   clear_bytes(&thread, offsetof(GuestThread, heap));
   thread.random_counter = random_counter;
   clear_bytes(&thread.acquired_onces, sizeof thread.acquired_onces);
+  if (guest_configuration.has_store_steps)
+    clear_bytes(&thread.shared_store_counts, sizeof thread.shared_store_counts);
   clear_bytes(&thread.keys, offsetof(KeyValues, values) + thread.keys.limit * sizeof(KeyValue));
   clear_bytes(to_pointer(get_thread_pointer(id)), _thread_db_sizeof_pthread);
   ThreadHeap& heap = thread.heap;

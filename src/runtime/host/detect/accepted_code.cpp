@@ -216,10 +216,9 @@ void publish_tables(const std::map<uint64_t, RedirectedCall>& calls,
 
 }  // namespace
 
-void redirect_accepted_code(std::span<const AcceptedCode> modules) {
-  if (modules.empty()) return;
+void redirect_accepted_code(std::span<const AcceptedCode> modules, bool covers_other_code) {
+  if (modules.empty() && !covers_other_code) return;
   accepted_code = new AcceptedCode;
-  bool covers_other_code = false;
   std::map<uint64_t, RedirectedCall> calls;
   const std::vector<ProgramObject> objects = list_program_objects();
   std::vector<CallRedirector> redirectors;

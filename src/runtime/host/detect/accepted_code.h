@@ -8,8 +8,10 @@
 
 namespace heddle::runtime {
 
-// Patches the program. Call it once, before the program runs.
-void redirect_accepted_code(std::span<const runtime_api::AcceptedCode> modules);
+// Patches the program. Call it once, before the program runs. With `covers_other_code`, all code
+// calls the replacements of the callbacks, whatever `modules` has.
+void redirect_accepted_code(std::span<const runtime_api::AcceptedCode> modules,
+                            bool covers_other_code);
 
 // Whether a race: rule matches a frame of `stack`.
 bool has_accepted_frame(const runtime_api::Stack& stack);

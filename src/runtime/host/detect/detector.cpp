@@ -137,7 +137,7 @@ void Detector::report_access(const Accessor& accessor, const WatchedAccess& watc
                                         : frame_marks_.is_in_stack(*mark, access.stack_index));
   if (processes_.get_fork_count() != 0 && is_read_or_write(access.kind) &&
       is_foreign_memory(address)) {
-    reporter_.add_foreign_access(access, processes_.is_claimed_by_other_process(address));
+    reporter_.add_foreign_access(access, processes_.is_mapping_of_other_process(address));
   } else if (is_marked && mark->is_red_zone) {
     reporter_.add_frame_overflow(access, mark->address);
   } else if (owner ? is_dead_address(*owner, address) : is_marked || is_after_return) {
@@ -191,11 +191,13 @@ void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, Addr
 void Detector::add_kernel_access(const Accessor& accessor, bool is_write, AddressRange range,
                                  const Context& context) {
   const AccessKind kind = is_write ? AccessKind::kAtomicWrite : AccessKind::kAtomicRead;
+  is_kernel_access_ = true;
   for (AddressRange rest = range; rest.size() != 0;) {
     const PageAccess access = take_page_access(kind, rest, undo_log_);
     filter_host_access(accessor, access);
   }
   add_watched_access(accessor, kind, range, context);
+  is_kernel_access_ = false;
 }
 
 void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, AddressRange range,
@@ -356,7 +358,8 @@ void Detector::filter_memoized_stack_accesses(ThreadId thread, const SegmentAcce
 }
 
 bool Detector::is_foreign_memory(uint64_t address) const {
-  if (processes_.is_claimed_by_other_process(address)) return true;
+  if (is_kernel_access_) return false;
+  if (processes_.is_mapping_of_other_process(address)) return true;
   return std::ranges::any_of(
       std::array{kHeaps, kLibcHeaps, kHugePageHeaps}, [&](const ThreadRegion& region) {
         return region.get_range().contains(address) &&

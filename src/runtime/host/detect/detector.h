@@ -183,6 +183,7 @@ class Detector {
   std::vector<PageAccess> expanded_accesses_;  // Of a memoized segment of a child.
   AccessHandler access_handler_;
   ConflictMonitor* monitor_ = nullptr;
+  bool is_kernel_access_ = false;  // A call on a file reaches the mappings of all processes.
   StackReader stacks_{memory_};
   RaceFilter filter_;
   RaceReporter reporter_;

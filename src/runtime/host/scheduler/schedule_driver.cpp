@@ -202,6 +202,11 @@ bool run_tracked_step(Scheduler& scheduler, const StepOptions& options,
 
 // For a request with tracks_control_plan. Only one of `prefix` and `plan` has entries. The result
 // has no switch points.
+bool has_sharing_child(const Scheduler& scheduler) {
+  return scheduler.get_progress().has_shared_mapping &&
+         scheduler.get_sync_state().processes.get_fork_count() != 0;
+}
+
 void run_tracked_schedule(Scheduler& scheduler, const Prefix& prefix,
                           const runtime_api::ControlPlan& plan, ScheduleResult& result) {
   const auto tracker = std::make_unique<ControlTracker>(scheduler, plan);
@@ -218,6 +223,7 @@ void run_tracked_schedule(Scheduler& scheduler, const Prefix& prefix,
     tracker->end_step(forced);
   }
   result.summary.step_count = progress.step_count;
+  result.summary.has_sharing_child = has_sharing_child(scheduler);
   describe_ending(scheduler, result);
   result.time_jumps = scheduler.get_time_jumps().list_jumps(scheduler.get_call_stacks());
   tracker->describe_schedule(result);
@@ -347,6 +353,8 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   result.absent_paths = scheduler.get_absent_paths().list_lookups();
   summary.has_read_cpu_count = progress.has_read_cpu_count;
   summary.has_batched_atomics = progress.has_batches;
+  summary.has_sharing_child = has_sharing_child(scheduler);
+  summary.restriction_mask = progress.restriction_mask;
   summary.late_work_time_ms = static_cast<uint16_t>(std::min<uint64_t>(
       scheduler.get_time_policy().get_late_work_time_ns() / 1'000'000, UINT16_MAX));
   result.extended_step_count = polling_loops.get_extended_step_count();

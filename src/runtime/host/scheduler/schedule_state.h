@@ -40,6 +40,8 @@ struct ScheduleProgress {
   bool has_read_cpu_count;
   bool has_passed_step_limit;  // In a long test.
   bool has_batches;
+  bool has_shared_mapping;   // See Service::kRecordSharedMapping.
+  uint8_t restriction_mask;  // As in Record.
   // Whether only one thread has run since its deadline ended while other threads were working.
   bool has_interrupted_work;
 

@@ -38,6 +38,7 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
       return std::nullopt;
     case Service::kInheritPages:
     case Service::kClaimPages:
+    case Service::kChangeMapping:
     case Service::kCopyProcess:
     case Service::kNoteForkSite:
     case Service::kClassifyFailure:
@@ -46,6 +47,9 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
     case Service::kFindInheritance:
     case Service::kEndProcess:
     case Service::kRecycleProcess:
+    case Service::kRecordSharedMapping:
+    case Service::kRecordKill:
+    case Service::kReportRestriction:
       return execute_process_service(thread);
     case Service::kAssertion:
     case Service::kCrash:

@@ -5,6 +5,7 @@
 #include "runtime/host/scheduler/fault_offers.h"
 #include "runtime/host/scheduler/throw_sites.h"
 #include "runtime/host/scheduler/time_policy.h"
+#include "search/schedule/restriction.h"
 
 namespace heddle::runtime {
 
@@ -42,6 +43,8 @@ class ServiceExecutor {
   uint64_t compute_death_site(ProcessId process, int signal) const;
   ChildFailure classify_failure(ProcessId process, int signal) const;
   ThreadId stop_process(ThreadId killer, ProcessId process, int exit_code);
+  void record_kill();
+  void add_restriction(Restriction restriction);
   void end_other_threads(ThreadId thread, ProcessId process);
   void end_process(ThreadId thread, ProcessId process);
   void cancel_request(ThreadId thread);

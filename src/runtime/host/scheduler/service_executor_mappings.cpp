@@ -12,6 +12,8 @@ void ServiceExecutor::execute_mapping_service(ThreadId thread) {
   const AddressRange addresses{request.object,
                                request.object + static_cast<uint64_t>(request.value)};
   PageAliases& aliases = state_.sync.machine.get_aliases();
+  if (service == Service::kAliasPages || service == Service::kDiscardPages)
+    state_.processes.change_mapping(addresses, MappingChange::kFree);
   if (service == Service::kAliasPages) {
     return aliases.add_mapping(addresses, static_cast<uint64_t>(request.operand >> 64),
                                static_cast<uint64_t>(request.operand),

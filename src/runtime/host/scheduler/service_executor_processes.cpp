@@ -47,6 +47,13 @@ Word ServiceExecutor::execute_process_service(ThreadId thread) {
     case Service::kClaimPages:
       state_.processes.claim_mapping(range);
       return 0;
+    case Service::kChangeMapping: {
+      // An access through an alias has the address of another mapping.
+      const bool has_aliases = !state_.sync.machine.get_aliases().empty();
+      state_.processes.change_mapping(
+          range, has_aliases ? MappingChange::kFree : static_cast<MappingChange>(request.operand));
+      return 0;
+    }
     case Service::kCopyProcess:
       copy_process(thread, process);
       return 0;
@@ -66,6 +73,15 @@ Word ServiceExecutor::execute_process_service(ThreadId thread) {
       return static_cast<Word>(state_.process_memory.find_inheritance(range));
     case Service::kRecycleProcess:
       state_.processes.recycle_process(process);
+      return 0;
+    case Service::kRecordSharedMapping:
+      state_.undo_log.modify(state_.progress).has_shared_mapping = true;
+      return 0;
+    case Service::kRecordKill:
+      record_kill();
+      return 0;
+    case Service::kReportRestriction:
+      add_restriction(static_cast<Restriction>(request.value));
       return 0;
     default:
       end_process(thread, process);
@@ -121,11 +137,26 @@ uint64_t ServiceExecutor::find_death_site() const {
              : 0;
 }
 
+// Another thread has ended a thread of a child, which in Linux could have been at any store.
+void ServiceExecutor::record_kill() {
+  if (state_.progress.has_shared_mapping && !death_rules->has_store_steps)
+    add_restriction(kKillRestriction);
+}
+
+void ServiceExecutor::add_restriction(Restriction restriction) {
+  ThreadSet threads = state_.sync.unfinished_threads - state_.sync.kernel_threads;
+  if (restriction == kForkRestriction) threads = threads & state_.processes.get_selected_threads();
+  if ((restriction == kForkRestriction || restriction == kCommandRestriction) && threads.size() < 2)
+    return;
+  state_.undo_log.modify(state_.progress).restriction_mask |= restriction;
+}
+
 void ServiceExecutor::end_other_threads(ThreadId thread, ProcessId process) {
   SyncState& sync = state_.sync;
   for (ThreadId other : state_.processes.get_threads(process)) {
     if (other != thread && sync.unfinished_threads.contains(other)) {
       sync.happens_before.release_clock(other, sync.get_object(other).clock);
+      record_kill();
       cancel_request(other);
       end_thread(other);
     }
@@ -136,6 +167,7 @@ ThreadId ServiceExecutor::stop_process(ThreadId killer, ProcessId process, int e
   SyncState& sync = state_.sync;
   const ThreadId thread =
       (state_.processes.get_threads(process) & sync.unfinished_threads).find_first();
+  record_kill();
   end_other_threads(thread, process);
   cancel_request(thread);
   SuspendedThread& suspended = state_.threads[thread];

@@ -87,6 +87,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
   guest_configuration.has_race_rules = configuration.has_race_rules;
   guest_configuration.is_long_test = configuration.is_long_test;
   guest_configuration.may_batch_atomics = configuration.may_batch_atomics;
+  guest_configuration.has_store_steps = configuration.death_rules.has_store_steps;
   if (configuration.has_race_rules) enable_repeated_callbacks();
   initialize_kernel_model(configuration.inputs);
   remove_process_randomness();
@@ -94,7 +95,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
   set_death_rules(configuration.death_rules);
   replace_machine_dependent_instructions();
   redirect_libc_imports();
-  redirect_accepted_code(configuration.accepted_code);
+  redirect_accepted_code(configuration.accepted_code, guest_configuration.has_store_steps);
   set_fault_free_code(configuration.fault_free_code);
   install_library_hooks();
   install_operand_checks();

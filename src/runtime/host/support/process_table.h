@@ -78,9 +78,20 @@ class ProcessTable {
     if (!std::ranges::equal(remaining, claims_))
       undo_log_.modify(claims_) = store_ranges(remaining, undo_log_);
   }
-  bool is_claimed_by_other_process(uint64_t address) const {
-    return contains_address(claims_, address) &&
-           !contains_address(processes_[get_selected()].claims, address) && !is_inherited(address);
+  void change_mapping(AddressRange addresses, MappingChange change) {
+    for (ProcessId process : running_processes_) {
+      const bool is_caller = process == get_selected();
+      if (!is_caller && (change == MappingChange::kJoin || change == MappingChange::kLeave))
+        continue;
+      set_mapping_absent(process, addresses,
+                         change == (is_caller ? MappingChange::kLeave : MappingChange::kCreate));
+    }
+  }
+  bool is_mapping_of_other_process(uint64_t address) const {
+    const Process& selected = processes_[get_selected()];
+    return contains_address(selected.absent_mappings, address) ||
+           (contains_address(claims_, address) && !contains_address(selected.claims, address) &&
+            !is_inherited(address));
   }
 
   // `thread` must be new or recycled, or must have been in `process` before.
@@ -94,6 +105,8 @@ class ProcessTable {
   void start_process(ProcessId process, ThreadId area, RangeSpan inherited_ranges) {
     release_claims(std::exchange(undo_log_.modify(processes_[get_selected()].claims), {}));
     undo_log_.modify(processes_[process].claims) = {};
+    undo_log_.modify(processes_[process].absent_mappings) =
+        processes_[get_selected()].absent_mappings;
     undo_log_.modify(threads_[process]).area_distance = process - area;
     undo_log_.modify(processes_[process].inherited_ranges) =
         store_ranges(inherited_ranges, undo_log_);
@@ -116,7 +129,8 @@ class ProcessTable {
   struct Process {
     ThreadSet threads;
     RangeSpan inherited_ranges;
-    RangeSpan claims;  // Since its last fork, with the released ones.
+    RangeSpan claims;           // Since its last fork, with the released ones.
+    RangeSpan absent_mappings;  // From change_mapping: only other processes have these.
     uint64_t serial_number;
   };
 
@@ -124,6 +138,15 @@ class ProcessTable {
     ProcessId process;
     ThreadId area_distance;
   };
+
+  void set_mapping_absent(ProcessId process, AddressRange addresses, bool is_absent) {
+    RangeSpan& absent = processes_[process].absent_mappings;
+    RangeList ranges = subtract_ranges(absent, {&addresses, 1});
+    if (is_absent && ranges.size() < kMaxClaimCount) ranges.push_back(addresses);
+    ranges = merge_ranges(std::move(ranges));
+    if (!std::ranges::equal(ranges, absent))
+      undo_log_.modify(absent) = store_ranges(ranges, undo_log_);
+  }
 
   UndoLog& undo_log_;
   uint64_t selected_ = 0;

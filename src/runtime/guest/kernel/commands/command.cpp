@@ -55,6 +55,7 @@ Command& Command::create_command(const char* call_name) {
     refuse_feature(begin_message(call_name).append_text(" outside `heddle run`"));
   }
   begin_step(nullptr);
+  report_restriction(kCommandRestriction);
   get_kernel_thread().call_name = call_name;
   if (has_crash_faults()) offer_crash_before_call({});
   Command& command = *create_object<Command>();

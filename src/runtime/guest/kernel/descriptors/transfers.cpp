@@ -160,8 +160,15 @@ void offer_partial_write(const SystemCall& call) {
   uint64_t begin = has_offset ? transfer.offset : file->offset;
   if ((file->flags & O_APPEND) != 0) begin = file->inode->content.get_size();
   const uint64_t size = kPageSize - begin % kPageSize;
-  if (transfer.get_remaining_size() <= size || !offer_deviation(ChoiceKind::kShortTransfer)) return;
-  transfer.limit_remaining_size(size);
+  if (transfer.get_remaining_size() <= size) return;
+  const uint64_t boundary_count =
+      align_up(transfer.get_remaining_size() - size, kPageSize) / kPageSize;
+  constexpr uint64_t kMaxBoundaryCount = Choice::kIndexLimit - 1;
+  if (boundary_count > kMaxBoundaryCount) report_restriction(kKillRestriction);
+  const std::optional<uint32_t> index =
+      offer_deviation(ChoiceKind::kShortTransfer, std::min(boundary_count, kMaxBoundaryCount));
+  if (!index) return;
+  transfer.limit_remaining_size(size + *index * kPageSize);
   run_transfer(descriptor, *file, transfer, true);
 }
 

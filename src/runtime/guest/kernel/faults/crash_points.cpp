@@ -113,6 +113,7 @@ void offer_crash_after_stores() {
 void watch_mapped_stores(Inode& inode) {
   if (!has_crash_faults()) return;
   track_file(inode);
+  report_restriction(kCrashRestriction);
   call_service(Service::kSetStepHook, nullptr, to_address(run_step_hook));
 }
 

@@ -12,6 +12,7 @@
 #include "runtime/guest/kernel/files/file_order.h"
 #include "runtime/guest/kernel/files/stored_file.h"
 #include "runtime/guest/kernel/io_ring/io_ring.h"
+#include "runtime/guest/sanitizer/shared_stores.h"
 
 namespace heddle::runtime {
 namespace {
@@ -151,6 +152,7 @@ void flush_mapping(const FileMapping& mapping) {
 void detach_mapping(FileMapping& mapping) {
   flush_mapping(mapping);
   enforce_protection(mapping, false);
+  report_mapping_change(mapping.get_addresses(), MappingChange::kFree);
   remove_mapping(mapping);
 }
 
@@ -182,6 +184,7 @@ int64_t unmap_file(FileMapping& mapping) {
           {.properties = kMappedStoreProperty, .old_size = mapping.get_inode().content.get_size()});
     mapping.remove_user(*user);
     mapping.unmapping_clock.release();
+    report_mapping_change(mapping.get_addresses(), MappingChange::kLeave);
     return 0;
   }
   mapping.unmapping_clock.acquire();
@@ -272,6 +275,7 @@ int64_t create_mapping(FileMapping mapping, uint64_t flags,
                                ? find_joinable_mapping(mapping)
                                : nullptr) {
     other->add_user(get_current_process(), *mapping.file);
+    report_mapping_change(other->get_addresses(), MappingChange::kJoin);
     return other->address;
   }
 
@@ -280,6 +284,10 @@ int64_t create_mapping(FileMapping mapping, uint64_t flags,
   if (const int64_t error = allocate_pages(mapping, flags)) return error;
   copy_bytes(to_pointer(mapping.address), private_bytes.data(), private_bytes.size());
   FileMapping& added = add_mapping(mapping);
+  if (added.is_shared && added.file->is_writable()) record_shared_mapping(added.get_addresses());
+  // Several processes may each ask for the same fixed address.
+  if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == 0)
+    report_mapping_change(added.get_addresses(), MappingChange::kCreate);
   enforce_protection(added, true);
   share_aliased_pages(added);
   return mapping.address;
@@ -300,6 +308,13 @@ int64_t map_anonymous_pages(AddressRange addresses, uint64_t protection, uint64_
   return call_service(Service::kSystemCall, &call);
 }
 
+int64_t map_anonymous_memory(AddressRange addresses, uint64_t protection, uint64_t flags) {
+  const int64_t address = map_anonymous_pages(addresses, protection, flags);
+  if (address > 0 && (flags & MAP_SHARED) != 0)
+    record_shared_mapping({static_cast<uint64_t>(address), address + addresses.size()});
+  return address;
+}
+
 int64_t map_memory(uint64_t address, uint64_t size, int protection, int flags, int descriptor,
                    uint64_t offset) {
   if (!has_modelled_files()) return kNotModelled;
@@ -311,7 +326,7 @@ int64_t map_memory(uint64_t address, uint64_t size, int protection, int flags, i
   if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == 0 && !kGuestMemory.contains(address))
     address = 0;
   const AddressRange addresses{address, address + size};
-  if ((flags & MAP_ANONYMOUS) != 0) return map_anonymous_pages(addresses, protection, flags);
+  if ((flags & MAP_ANONYMOUS) != 0) return map_anonymous_memory(addresses, protection, flags);
   OpenFile* file = find_file(descriptor);
   if (file == nullptr) return -EBADF;
   if (file->kind == FileKind::kRing) return map_ring(*file, size, flags, offset);
@@ -327,8 +342,9 @@ int64_t map_memory(uint64_t address, uint64_t size, int protection, int flags, i
                             .is_copy = !is_shared && (protection & PROT_WRITE) != 0};
   if (!file->is_readable() || (mapping.can_change_file() && !file->is_writable())) return -EACCES;
   if (file->inode->device == Device::kZero) {
-    return map_anonymous_pages(addresses, protection,
-                               kAnonymousFlags | (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)));
+    return map_anonymous_memory(addresses, protection,
+                                (is_shared ? MAP_SHARED | MAP_ANONYMOUS : kAnonymousFlags) |
+                                    (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)));
   }
   if (file->kind != FileKind::kFile) return -ENODEV;
   if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == MAP_FIXED) {

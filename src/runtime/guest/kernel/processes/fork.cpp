@@ -107,6 +107,7 @@ int64_t fork_process(int* id_in_parent, int* id_in_child) {
 HEDDLE_WRAPPER(int, fork, void) {
   if (!guest_process.has_fork_handlers) begin_fork_step();
   const int child_id = HEDDLE_LIBC(fork)();
+  if (child_id > 0) report_restriction(kForkRestriction);
   // The child's signal may arrive before the parent has stored the ID.
   if (child_id > 0 && has_signal_handler()) begin_step(nullptr);
   return child_id;

@@ -50,9 +50,8 @@ void orphan_children(ProcessId parent) {
 void notify_parent(ProcessId child) {
   KernelProcess& process = get_kernel_process(child);
   KernelProcess& parent = get_kernel_process(process.parent);
-  const auto& [handler, flags, restorer, mask] = parent.signal_actions[SIGCHLD];
-  const bool is_ignored = handler == to_address(SIG_IGN);
-  if (process.is_orphan || is_ignored || (flags & SA_NOCLDWAIT) != 0) {
+  const bool is_ignored = parent.signal_actions[SIGCHLD][0] == to_address(SIG_IGN);
+  if (process.is_orphan || discards_child_statuses(parent)) {
     process.state = KernelProcess::State::kReaped;
     parent.children.erase(child);
   }
@@ -86,6 +85,11 @@ void end_current_process(int wait_status) {
 }
 
 }  // namespace
+
+bool discards_child_statuses(const KernelProcess& parent) {
+  const auto& [handler, flags, restorer, mask] = parent.signal_actions[SIGCHLD];
+  return handler == to_address(SIG_IGN) || (flags & SA_NOCLDWAIT) != 0;
+}
 
 void kill_process(ProcessId process, int wait_status) {
   if (process == get_current_process()) return end_current_process(wait_status);

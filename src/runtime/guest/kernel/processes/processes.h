@@ -29,6 +29,9 @@ ChildFailure classify_failure(ProcessId process, int signal);
 // Whether the current process has a handler for any signal.
 bool has_signal_handler();
 
+// Whether `parent` ignores SIGCHLD or has set SA_NOCLDWAIT.
+bool discards_child_statuses(const KernelProcess& parent);
+
 // Returns only if the current process has not ended.
 void leave_ended_process();
 
