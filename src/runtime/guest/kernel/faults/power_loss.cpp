@@ -17,24 +17,43 @@ struct PowerLossState {
 
 struct alignas(kPageSize) PowerLossStates {
   PowerLossState* elements;
+  // A hash table of 2 * `capacity` slots with linear probing. A slot has 1 + an index, or 0.
+  uint32_t* slots;
   uint32_t size;
-  uint32_t capacity;
+  uint32_t capacity;  // A power of two.
 };
 
 constinit PowerLossStates power_loss_states{};
 
-void add_state(uint64_t hash, const LostChanges& lost) {
-  auto& [elements, size, capacity] = power_loss_states;
-  for (uint32_t index = 0; index < size; ++index) {
-    if (elements[index].hash == hash) return;
+// Returns the slot of the state with `hash`, or the empty one for it.
+uint32_t& find_slot(uint64_t hash) {
+  const auto& [elements, slots, size, capacity] = power_loss_states;
+  for (uint64_t index = hash >> 32;; ++index) {
+    uint32_t& slot = slots[index & (2 * capacity - 1)];
+    if (slot == 0 || elements[slot - 1].hash == hash) return slot;
   }
+}
+
+void clear_states() {
+  auto& [elements, slots, size, capacity] = power_loss_states;
+  for (; size != 0; --size) find_slot(elements[size - 1].hash) = 0;
+}
+
+void add_state(uint64_t hash, const LostChanges& lost) {
+  auto& [elements, slots, size, capacity] = power_loss_states;
   if (size == capacity) {
     capacity = std::max(16U, 2 * capacity);
     void* memory = allocate_memory(capacity * sizeof *elements);
     copy_bytes(memory, elements, size * sizeof *elements);
     elements = static_cast<PowerLossState*>(memory);
+    slots = static_cast<uint32_t*>(allocate_memory(capacity * sizeof *slots * 2));
+    clear_bytes(slots, capacity * sizeof *slots * 2);
+    for (uint32_t index = 0; index < size; ++index) find_slot(elements[index].hash) = index + 1;
   }
+  uint32_t& slot = find_slot(hash);
+  if (slot != 0) return;
   elements[size++] = {hash, lost};
+  slot = size;
 }
 
 bool is_ordered_file_system() {
@@ -202,7 +221,7 @@ class LossDescription {
 
 // The first states keep their indexes when a schedule changes, which helps to shrink a sample.
 uint32_t enumerate_power_loss_states() {
-  power_loss_states.size = 0;
+  clear_states();
   add_directory_state({.has_all_directories = true, .has_all_data = true});
   add_directory_state({.has_all_data = true});
   const uint64_t tree_hash = add_directory_state({});

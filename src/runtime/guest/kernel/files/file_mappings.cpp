@@ -6,6 +6,23 @@
 namespace heddle::runtime {
 namespace {
 
+constexpr std::array<uint8_t, kPageSize> kZeroPage{};
+
+// Unlike memcmp, it is no checked access.
+bool has_equal_bytes(const uint8_t* left, const uint8_t* right, uint64_t size) {
+  using Block [[gnu::vector_size(32), gnu::aligned(1), gnu::may_alias]] = uint64_t;
+  Block block_difference{};
+  uint64_t offset = 0;
+  for (; offset + sizeof(Block) <= size; offset += sizeof(Block)) {
+    block_difference |= *reinterpret_cast<const Block*>(left + offset) ^
+                        *reinterpret_cast<const Block*>(right + offset);
+  }
+  uint64_t difference =
+      block_difference[0] | block_difference[1] | block_difference[2] | block_difference[3];
+  for (; offset < size; ++offset) difference |= left[offset] ^ right[offset];
+  return difference == 0;
+}
+
 FileMapping*& get_mapping_list(uint64_t address) {
   const uint64_t thread = kAnonymousMappings.get_slot_index(address);
   return get_kernel_thread(thread < kMaxThreadCount ? thread : 0).mappings;
@@ -44,16 +61,14 @@ void protect_outdated_pages(FileMapping& mapping) {
 }  // namespace
 
 bool has_file_content(const FileMapping& mapping, AddressRange page) {
-  uint8_t difference = 0;
   while (page.size() != 0) {
     const auto [expected, size] = mapping.get_inode().content.find_extent(page.begin, page.size());
     const uint8_t* bytes = mapping.get_bytes(page.begin);
-    for (uint64_t index = 0; index < size; ++index) {
-      difference |= bytes[index] ^ (expected != nullptr ? expected[index] : 0);
-    }
+    if (!has_equal_bytes(bytes, expected != nullptr ? expected : kZeroPage.data(), size))
+      return false;
     page.begin += size;
   }
-  return difference == 0;
+  return true;
 }
 
 FileMapping* find_mapping(AddressRange addresses) {

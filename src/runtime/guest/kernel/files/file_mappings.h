@@ -74,7 +74,7 @@ void for_each_mapping(auto visit) {
 FileMapping& add_mapping(const FileMapping& value);
 void remove_mapping(FileMapping& mapping);
 
-// Whether the mapped bytes at the offsets `page` equal the file's content.
+// Whether the mapped bytes at `page`, offsets within one page, equal the file's content.
 bool has_file_content(const FileMapping& mapping, AddressRange page);
 
 // The remaining functions ignore the part of `offsets` that is not mapped.

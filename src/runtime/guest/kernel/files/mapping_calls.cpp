@@ -55,15 +55,14 @@ bool replace_real_pages(FileMapping& mapping, int descriptor) {
   return true;
 }
 
-bool has_writable_alias(const Inode& inode) {
-  for (const FileMapping* writer = inode.mappings; writer != nullptr;
-       writer = writer->next_of_file) {
-    if (!writer->can_change_file()) continue;
-    for (const FileMapping* other = inode.mappings; other != nullptr; other = other->next_of_file) {
-      if (other != writer && !other->is_copy &&
-          intersect_ranges(writer->offsets, other->offsets).size() != 0) {
-        return true;
-      }
+// Any two mappings of a file that have needed the same pages before are aliased already.
+bool needs_aliased_pages(const FileMapping& changed) {
+  for (const FileMapping* other = changed.get_inode().mappings;
+       other != nullptr && !changed.is_copy; other = other->next_of_file) {
+    if (other != &changed && !other->is_copy &&
+        (changed.can_change_file() || other->can_change_file()) &&
+        intersect_ranges(changed.offsets, other->offsets).size() != 0) {
+      return true;
     }
   }
   return false;
@@ -74,7 +73,7 @@ bool has_writable_alias(const Inode& inode) {
 // become writable.
 void share_aliased_pages(FileMapping& changed) {
   Inode& inode = changed.get_inode();
-  if (!has_writable_alias(inode)) return;
+  if (!needs_aliased_pages(changed)) return;
   copy_from_mappings(inode, kAllOffsets);
   inode.content.discard_views();
   const uint64_t descriptor = forward_call(SYS_memfd_create, {to_address("")});
