@@ -27,10 +27,14 @@ for longer lost 4 to 21% against the same policy without it.
 
 The cache used to drop all entries once the inner nodes of its decision trees were most of its table. With fewer and larger entries that would happen sooner, so it now prunes those nodes.
 
+**A failed first version** took an entry's size to be what it had added to the cache, as the simulator does. Entries whose pages existed already then seemed free, stayed for ever and kept those pages.
+In one pair of concurrent runs with 1,500 MiB, `crdt_merge` had twice the misses per schedule, and 91 evictions instead of 33. Each eviction now divides the bytes of a page or an image among its users.
+
 **Why it is exact.** The policy only chooses which entries exist. Each hit compares all inputs, and an evicted entry takes the same path through the predictor as before.
 
 ## Running ahead
 
 With the new policy alone, [running ahead](running-ahead.md) cost three subtrees of `lease_table_2` 67 s instead of 48 s, in one pair of concurrent runs. It had compared a subtree's misses with those between two evictions,
 which no longer says what survives. It now compares them with the cost of the entries that the last eviction kept. In a chain it also no longer tries the switches to other threads, which go to other workers.
-Both only change the order in which schedules run.
+In key order, subtrees with the same segments are further apart, so it starts at a quarter of that cost. Without this factor it stayed off for `ordered_index`, which then executed 2.7% of the program instead of 1.0 to 1.2%.
+These rules only change the order in which schedules run.

@@ -4,7 +4,7 @@ set(host_sources
   detect/page_histories.cpp
   machine/memo/image_matching.cpp machine/memo/page_store.cpp machine/memo/page_update.cpp
   machine/memo/region_image.cpp machine/memo/shared_store.cpp machine/memo/versioned_memory.cpp
-  machine/memo/segment_cache.cpp machine/memo/segment_entry.cpp
+  machine/memo/entry_sizes.cpp machine/memo/segment_cache.cpp machine/memo/segment_entry.cpp
   shadow/sparse_byte_set.cpp machine/tape/tape_comparison.cpp machine/tape/tape_store.cpp
   machine/prediction/conflict_finder.cpp shadow/segment_accesses.cpp server/run_ahead.cpp shadow/bulk_accesses.cpp
   shadow/access_union.cpp shadow/touch_page.cpp support/block_heap.cpp support/hash.cpp

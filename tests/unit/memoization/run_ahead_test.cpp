@@ -77,6 +77,23 @@ TEST(SubtreeSizeMonitorTest, OnlySubtreesThatCostMoreThanTheKeptSegmentsExceedTh
   EXPECT_FALSE(explore_subtrees(30, 10));
 }
 
+TEST(SubtreeSizeMonitorTest, SubtreesInKeyOrderNeedALargerCacheThanThoseOfAChain) {
+  SubtreeSizeMonitor monitor;
+  uint64_t miss_tick_count = 0;
+  const auto explore_subtree = [&](PrefixEntry entry) {
+    monitor.record_schedule({entry, {100, 0}}, miss_tick_count += 1000);
+    return monitor.exceeds_cache(/*kept_tick_count=*/2000);
+  };
+  EXPECT_FALSE(explore_subtree({20, 1}));
+  EXPECT_FALSE(explore_subtree({19, 1}));
+  EXPECT_FALSE(explore_subtree({64, 2}));  // Another chain starts.
+  EXPECT_TRUE(monitor.is_in_chain());
+  EXPECT_TRUE(explore_subtree({64, 3}));
+  EXPECT_TRUE(explore_subtree({63, 1}));
+  EXPECT_FALSE(monitor.is_in_chain());
+  EXPECT_FALSE(explore_subtree({62, 1}));
+}
+
 TEST_F(RunAheadTest, SubtreesWithTheSameOrdersRunEachOrderOnce) {
   EXPECT_EQ(explore_subtree({20, 1}), kChildCount);
   EXPECT_EQ(explore_subtree({20, 2}), kChildCount);
@@ -90,14 +107,6 @@ TEST_F(RunAheadTest, UnrelatedSubtreeIsDropped) {
   const uint32_t attempt_count = attempt_counts_[{20, 2}];
   EXPECT_GT(attempt_count, 0U);
   EXPECT_LT(attempt_count, 3 * kChildCount);
-}
-
-TEST_F(RunAheadTest, ChainTriesNoSwitchToAnotherThread) {
-  explore_subtree({3, 2});
-  attempt_counts_.clear();
-  explore_subtree({2, 2});
-  EXPECT_FALSE(attempt_counts_.empty());
-  for (const auto& [entry, count] : attempt_counts_) EXPECT_EQ(entry.choice, Choice(2));
 }
 
 TEST_F(RunAheadTest, SearchAmongManyUnrelatedSubtreesEnds) {

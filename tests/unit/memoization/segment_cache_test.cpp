@@ -6,6 +6,7 @@
 
 #include <cstring>
 
+#include "runtime/host/machine/memo/entry_sizes.h"
 #include "unit/memoization/tracked_memory.h"
 
 namespace heddle::runtime {
@@ -67,6 +68,30 @@ TEST_F(SegmentCacheTest, EvictionKeepsOlderEntriesThatSaveMoreTimePerByte) {
   EXPECT_EQ(cache_.get_kept_tick_count(), 1300U);
   EXPECT_NE(find_entry(1, 0), nullptr);
   EXPECT_EQ(find_entry(1, 2), nullptr);
+}
+
+TEST_F(SegmentCacheTest, EntriesShareTheSizesOfTheirCommonImagesAndPages) {
+  PageStore& store = memory_.get_store();
+  SegmentParts parts;
+  RegionImageBuilder builder;
+  // Adds an entry that fills the page at `page_index` of a region with `byte`.
+  uint64_t entry_count = 0;
+  const auto add_writer = [&](uint64_t page_index, uint8_t byte) {
+    builder.start_image(get_region(kAddress / kPageSize), uint64_t{1} << page_index);
+    builder.add_content({kAllBits}, store.intern_copy(std::vector(kPageSize, byte).data()), nullptr,
+                        store);
+    add_entry(1, entry_count, {});
+    SegmentEntry* entry = find_entry(1, entry_count++);
+    entry->outputs.regions.push_back(builder.finish_image(parts.images));
+    return entry;
+  };
+  const SegmentEntry* with_own_page = add_writer(1, 1);
+  const SegmentEntry* with_own_image = add_writer(1, 2);
+  const SegmentEntry* with_shared_image = add_writer(2, 2);
+  add_writer(2, 2);
+  update_entry_sizes(cache_, parts, store);
+  EXPECT_EQ(with_own_page->cost.size_bytes - with_own_image->cost.size_bytes, kPageSize / 2);
+  EXPECT_GT(with_own_image->cost.size_bytes - with_shared_image->cost.size_bytes, kPageSize / 4);
 }
 
 TEST_F(SegmentCacheTest, PruningOfInnerNodesKeepsTheRemainingEntries) {

@@ -75,9 +75,11 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
       subtree_sizes_.record_schedule(prefix, machine_.get_miss_tick_count());
       // While the subtrees fit into the cache, the order of the schedules costs nothing.
       if (subtree_sizes_.exceeds_cache(machine_.get_kept_tick_count())) {
+        // In a chain, the switches to other threads go to other executors.
+        const ThreadId thread_count =
+            subtree_sizes_.is_in_chain() ? 0 : scheduler_.get_sync_state().thread_count;
         run_ahead_.advance_partners(prefix, result.summary,
-                                    machine_.get_miss_tick_count() - miss_tick_count,
-                                    scheduler_.get_sync_state().thread_count);
+                                    machine_.get_miss_tick_count() - miss_tick_count, thread_count);
       }
     }
     result.initial_state_hash = initial_state_hash_;

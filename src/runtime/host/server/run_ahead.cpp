@@ -29,6 +29,11 @@ constexpr uint64_t kMaxFailuresPerSuccess = 8;
 void SubtreeSizeMonitor::record_schedule(const Prefix& prefix, uint64_t miss_tick_count) {
   if (prefix.size() >= 2 &&
       !std::ranges::equal(std::span(prefix).first(prefix.size() - 1), parent_)) {
+    if (prefix.size() > 2) {
+      is_in_chain_ = false;
+    } else if (parent_.size() == 1 && parent_[0].step - prefix[0].step <= 1) {
+      is_in_chain_ = parent_[0].choice == prefix[0].choice;
+    }
     parent_.assign(prefix.begin(), prefix.end() - 1);
     subtree_start_ticks_ = last_schedule_ticks_;
     // The subtrees that were run ahead have few misses, and must not end the running ahead.
@@ -36,6 +41,13 @@ void SubtreeSizeMonitor::record_schedule(const Prefix& prefix, uint64_t miss_tic
   }
   last_schedule_ticks_ = miss_tick_count;
   max_tick_count_ = std::max(max_tick_count_, miss_tick_count - subtree_start_ticks_);
+}
+
+bool SubtreeSizeMonitor::exceeds_cache(uint64_t kept_tick_count) const {
+  // In key order, the subtrees of other threads lie between two with the same segments.
+  constexpr uint64_t kKeyOrderDistance = 4;
+  return kept_tick_count != 0 &&
+         max_tick_count_ * (is_in_chain_ ? 1 : kKeyOrderDistance) >= kept_tick_count;
 }
 
 bool RunAhead::take_result(const Prefix& prefix, runtime_api::ScheduleResult& result) {
@@ -78,10 +90,6 @@ void RunAhead::enter_subtree(Prefix parent) {
   finished_partners_.erase(
       finished_partners_.begin(),
       is_new_range ? finished_partners_.end() : finished_partners_.lower_bound(parent));
-  // In key order, the switches to the other threads at one step precede the previous step.
-  if (parent.size() == 1 && parent_.size() == 1 && !is_new_range) {
-    is_in_chain_ = parent[0].choice == parent_[0].choice;
-  }
   parent_ = std::move(parent);
   partners_.clear();
   tried_candidate_count_ = 0;
@@ -98,8 +106,7 @@ void RunAhead::find_partners(ThreadId thread_count) {
   const uint32_t first_step = parent_.size() > 1 ? parent_.rbegin()[1].step + 1 : 0;
   const uint32_t max_distance =
       std::min(kMaxPartnerDistance, own.step - std::min(own.step, first_step));
-  const uint32_t other_count =
-      is_in_chain_ || own.choice.is_deviation() ? 0 : thread_count * (max_distance + 1);
+  const uint32_t other_count = own.choice.is_deviation() ? 0 : thread_count * (max_distance + 1);
   while (partners_.size() < kMaxPartnerCount && is_within_budget(kSearchPercent) &&
          tried_candidate_count_ < max_distance + other_count) {
     const runtime_api::PhaseTimer timer(spent_tick_count_);

@@ -24,12 +24,14 @@ class SubtreeSizeMonitor {
   // Call after each schedule that has run. `miss_tick_count` is the cost of all misses so far.
   void record_schedule(const Prefix& prefix, uint64_t miss_tick_count);
   // `kept_tick_count` is the cost of the segments that the last eviction has kept, or 0 before it.
-  bool exceeds_cache(uint64_t kept_tick_count) const {
-    return kept_tick_count != 0 && max_tick_count_ >= kept_tick_count;
-  }
+  bool exceeds_cache(uint64_t kept_tick_count) const;
+  // Whether the subtrees come in a chain, which has the switches to one thread at consecutive
+  // steps. That is assumed until two of them are in key order.
+  bool is_in_chain() const { return is_in_chain_; }
 
  private:
   Prefix parent_;
+  bool is_in_chain_ = true;
   // Values of `miss_tick_count`.
   uint64_t last_schedule_ticks_ = 0;
   uint64_t subtree_start_ticks_ = 0;
@@ -49,7 +51,8 @@ class RunAhead {
   // Returns false if `prefix` has not been run ahead.
   bool take_result(const Prefix& prefix, runtime_api::ScheduleResult& result);
 
-  // Call after each other schedule. `miss_tick_count` is the cost of its misses.
+  // Call after each other schedule. `miss_tick_count` is the cost of its misses. The
+  // partners may switch to the threads below `thread_count`, and to that of their subtree.
   void advance_partners(const Prefix& prefix, const runtime_api::ScheduleSummary& summary,
                         uint64_t miss_tick_count, ThreadId thread_count);
 
@@ -92,7 +95,6 @@ class RunAhead {
 
   // Of the current subtree, which is the children of parent_.
   Prefix parent_;
-  bool is_in_chain_ = false;  // If so, the switches to other threads go to other executors.
   std::list<Partner> partners_;
   uint32_t tried_candidate_count_ = 0;
   // These four are halved for each new subtree.

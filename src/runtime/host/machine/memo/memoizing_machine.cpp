@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "runtime/guest/state.h"
+#include "runtime/host/machine/memo/entry_sizes.h"
 #include "runtime/host/machine/memo/native_rerun.h"
 #include "runtime/host/machine/native/segment.h"
 #include "runtime/host/shadow/monitored_code.h"
@@ -22,6 +23,14 @@ constexpr uint64_t kMaxDividedAccessCount = uint64_t{1} << 32;
 
 uint64_t get_heap_bytes() {
   return get_host_heap().get_allocated_bytes() + get_dense_heap().get_allocated_bytes();
+}
+
+void set_cost(SegmentEntry& entry, uint64_t tick_count) {
+  constexpr uint64_t kMinTickCount = 4096;
+  if (ignores_measured_division_costs) {
+    tick_count = kTypicalTicksPerAccess * entry.result.access_count;
+  }
+  entry.cost.tick_count = std::max(tick_count, kMinTickCount);
 }
 
 // Calls visit(WordPart, its offset in bits) until that returns false, and returns the last result.
@@ -207,20 +216,18 @@ SegmentEntry* MemoizingMachine::find_entry(const SegmentKey& key) {
   SegmentEntry* entry = cache_.find_entry(key, memory_);
   if (entry != nullptr || !shared_cache_.has_peers() || is_cache_overflowing()) return entry;
   const PhaseTimer timer(counters_[kShareTicks]);
-  const uint64_t earlier_bytes = get_entry_bytes();
   std::unique_ptr<SegmentEntry> imported = shared_cache_.import_entry(key);
   if (imported == nullptr || (imported->result.request.header.service == Service::kEndPart &&
                               !watched_granules_->empty())) {
     return nullptr;
   }
   ++counters_[kImportCount];
-  set_cost(*imported, timer.get_elapsed_ticks(), earlier_bytes);
+  set_cost(*imported, timer.get_elapsed_ticks());
   return &cache_.add_entry(std::move(imported));
 }
 
 SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
   std::optional<PhaseTimer> timer(counters_[kRunTicks]);
-  const uint64_t earlier_bytes = get_entry_bytes();
   is_in_segment_ = true;
   auto fused_steps = fusion_plan_ != nullptr ? std::make_unique<FusedSteps>() : nullptr;
   SegmentResult result =
@@ -246,24 +253,12 @@ SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
   ++counters_[kMissCount];
   const uint64_t tick_count = segment_.site->miss_tick_count =
       run_tick_count + timer->get_elapsed_ticks();
-  set_cost(entry, tick_count, earlier_bytes);
+  set_cost(entry, tick_count);
   // A refusal may depend on this process's use of memory.
   if (request.header.service < Service::kRefuse && entry.fused_steps == nullptr) {
     entry.usage.unexported_tick_count = tick_count;
   }
   return entry;
-}
-
-uint64_t MemoizingMachine::get_entry_bytes() {
-  return get_heap_bytes() + memory_.get_store().get_size_bytes();
-}
-
-void MemoizingMachine::set_cost(SegmentEntry& entry, uint64_t tick_count, uint64_t earlier_bytes) {
-  constexpr uint64_t kMinTickCount = 4096;
-  if (ignores_measured_division_costs)
-    tick_count = kTypicalTicksPerAccess * entry.result.access_count;
-  entry.cost = {std::max(tick_count, kMinTickCount),
-                std::max(get_entry_bytes(), earlier_bytes + sizeof entry) - earlier_bytes};
 }
 
 void MemoizingMachine::protect_pages(PageRange pages, PageProtection protection) {
@@ -416,6 +411,7 @@ void MemoizingMachine::shrink_cache(const SegmentCache::EvictionHandler& handle_
     return get_cache_bytes() + get_free_bytes() > limit_bytes + limits_.get_overflow_bytes() / 2;
   };
   do {
+    update_entry_sizes(cache_, parts_, store);
     cache_.evict_entries(handle_eviction);
     parts_.access_sets.erase_unused_objects();
     parts_.images.erase_unused_objects();

@@ -140,10 +140,6 @@ class MemoizingMachine final : public Machine {
   const SegmentResult& request_replay(const char* reason, const Context& context);
   SegmentEntry* find_entry(const SegmentKey& key);
   SegmentEntry& record_segment(const SegmentKey& key);
-  // Of the memory in which entries and their parts are stored.
-  uint64_t get_entry_bytes();
-  // `earlier_bytes` is the result of get_entry_bytes before `entry` was created.
-  void set_cost(SegmentEntry& entry, uint64_t tick_count, uint64_t earlier_bytes);
   // These two bring memory and the tape to the end of `entry`, and return its result. If the
   // segment has just run, `position` precedes its writes.
   const SegmentResult& follow_entry(SegmentEntry& entry);

@@ -30,8 +30,10 @@ class PageStore {
   const PageContent* intern_buffer(PageContent* buffer);
   const PageContent* intern_copy(const uint8_t* bytes);
 
+  uint64_t get_index(const PageContent* content) const { return content - buffers_begin_; }
+  uint64_t get_index_limit() const { return get_index(buffers_end_); }
   const ContentHash& get_hash(const PageContent* content) const {
-    return hashes_[content - buffers_begin_];
+    return hashes_[get_index(content)];
   }
   // Returns null if no content has `hash`.
   const PageContent* find_content(const ContentHash& hash) const;

@@ -47,6 +47,9 @@ class RegionImage {
   uint64_t get_region() const { return region_; }
   uint64_t get_pages() const { return pages_; }
   uint64_t get_line_count() const { return line_count_; }
+  // With its share of the pages; see entry_sizes.h.
+  uint64_t get_size_bytes() const { return size_bytes_; }
+  void set_size_bytes(uint64_t size_bytes) const { size_bytes_ = size_bytes; }
   Match& get_last_match() const { return last_match_; }
 
   // `page` must be one of the image's pages.
@@ -90,7 +93,8 @@ class RegionImage {
   uint64_t pages_;
   mutable Match last_match_{};
   ContentHash hash_;
-  uint64_t line_count_ = 0;
+  uint32_t line_count_ = 0;
+  mutable uint32_t size_bytes_ = 0;
   std::vector<uint64_t> words_;
   std::vector<const PageContent*> contents_;
 };

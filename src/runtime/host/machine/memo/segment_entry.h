@@ -173,7 +173,7 @@ struct SegmentEntry {
   // For the eviction.
   struct Cost {
     uint64_t tick_count = 1;  // Of running and recording the segment, or of importing it.
-    uint64_t size_bytes = 1;  // Without the parts that other entries had stored before.
+    uint64_t size_bytes = 1;  // As of the last eviction; see entry_sizes.h.
   } cost;
 
   void prefetch_followed_members() const {
