@@ -17,6 +17,26 @@ int main(int count, char**) {
   fsync(file);
 }"""
 
+STORE_OF_CHILD = """#include <fcntl.h>
+#include <stdio.h>
+#include "test_processes.h"
+static atomic_int* value;
+static void store_value(void) { *value = 1; }
+int main(int count, char** arguments) {
+  const int file = open("data", O_RDWR | O_CREAT, 0600);
+  assert(ftruncate(file, 4096) == 0);
+  value = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  if (count > 1) return *value == 1 && getchar() != 'x';
+  putchar('x');
+  join_child(start_child(store_value));
+}"""
+
+
+def test_crash_after_a_store_of_a_child_keeps_the_output_of_its_parent(client):
+    options = ["--jobs=1", "--bound=1", "--faults=crash", "--recovery-argument=recover"]
+    result = client.run_command("run", *options, "--", compile_text(STORE_OF_CHILD))
+    assert "no bugs" in result.stdout
+
 
 def test_recovery_gets_the_output_of_an_unsynchronized_cout(client):
     program = compile_text(EARLY_ACKNOWLEDGEMENT, "program.cpp")

@@ -40,6 +40,7 @@ struct alignas(kPageSize) KernelProcess {
   int wait_status;  // Once it has ended.
   ProcessId parent;
 
+  ProcessId highest_process;  // Only in process 0: the highest ID so far.
   ProcessId group;
   ProcessId session;
   uint32_t fork_count;

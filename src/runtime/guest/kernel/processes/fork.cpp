@@ -54,6 +54,8 @@ void create_kernel_state(ProcessId child) {
   KernelProcess& process = get_kernel_process(child);
   process.parent = get_current_process();
 
+  ProcessId& highest_process = get_kernel_process(0).highest_process;
+  highest_process = std::max(highest_process, child);
   process.sibling_index = parent.fork_count++;
   if (count_threads() >= kRecyclingThreadCount)
     process.recycling_index = ++get_kernel_process(0).recycling_index;

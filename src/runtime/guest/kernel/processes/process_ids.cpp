@@ -94,8 +94,7 @@ constinit const CallList kProcessCalls = kProcessTable;
 
 ThreadSet list_processes() {
   ThreadSet processes{{1}};
-  for (ThreadId thread = 1, count = guest_process.has_forked ? count_threads() : 1; thread < count;
-       ++thread) {
+  for (ThreadId thread = 1; thread <= get_kernel_process(0).highest_process; ++thread) {
     if (get_kernel_thread(thread).process == thread &&
         get_kernel_process(thread).state != KernelProcess::State::kReaped)
       processes.insert(thread);

@@ -42,7 +42,7 @@ inline constexpr ThreadId kRecyclingThreadCount = 128;
 // of a thread or a process.
 void recycle_ended_processes();
 
-// The running processes and the zombies.
+// The running processes and the zombies. It makes no request, so a step hook may call it.
 ThreadSet list_processes();
 
 // `selector` is the first argument of kill or wait4, in a call of `caller`.
