@@ -57,6 +57,8 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [The cost of a small test case](small-cases.md)
 - [Review of the translator, reductions, tapes, pools and checkpoints](executor-speedups-review.md)
 - [Comparing the executors at scale](executor-exactness.md)
+- [Four injected defects that the tests missed](missed-defects.md)
+- [The axiomatic checker against herd7](herd7-comparison.md)
 
 ## Semantics and detectors
 
