@@ -213,6 +213,7 @@ applies to it, anew for each of the first four deadlines.
 The rules above, and the growth of clock readings, take repeated polls, locks and readings for a loop that waits for a time. A server's finite reaction to an event has them too.
 **Slow time** lasts from the first moment at which all threads are blocked until three quarters of `max_steps`. Every step then stands for 4 µs,
 a slice ends no later deadline than the one for which it was sized, and only the readings that poll the clock grow.
+It also ends after `max_steps` / 4 readings, which count as over a second of the time below.
 
 The executor repeats the root under slow time if, after that moment, time has passed while threads worked. All schedules of the program then have slow time in these cases:
 

@@ -38,6 +38,13 @@ Slow time starts only once all threads have been blocked. A single batch under a
 
 A slice that was sized for a deadline a few microseconds away could also end the next one, up to 1 s later. A test with periods of 100 and 150 ms showed that, and slow time forbids it.
 
+### A loop that reads the clock until a deadline
+
+The first version took `while (now() < end) ++counter;` for finite work if it followed a sleep and lasted over a second: in slow time it ends too, by readings of 1 µs that
+counted as no work time. Every schedule then had millions of readings. Seed 11 of `test_waiting_outcomes.py`, which CI does not run, showed it: e407710 completed its 122 schedules in 2.7 s, and this version
+ran 4 in six minutes. Counting those readings as work time would leave a loop of exactly one second on the threshold, and a loop of a minute would make the second root run 60 million readings.
+So slow time ends after `max_steps` / 4 readings, and such a root counts as having long work.
+
 ## The 87 cases
 
 An earlier count had 87 cases that start a process. The projects now have 124 such cases, which include those. These are root schedules with the default settings:

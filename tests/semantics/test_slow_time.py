@@ -64,6 +64,22 @@ def test_loop_that_waits_for_a_time_keeps_its_short_slices(client):
     assert (program["status"], program["bugs"]) == ("complete", [])
 
 
+@pytest.mark.parametrize("duration_ms", [1000, 1200, 60_000])
+def test_loop_that_reads_the_clock_until_a_deadline_stays_short(client, duration_ms):
+    binary = compile_text("""
+        #include <stdlib.h>
+        #include <unistd.h>
+        #include "test_deadline.h"
+        static volatile int iteration_count;
+        int main(int count, char** arguments) {
+          usleep(1000);
+          const long end_time_us = read_time_us() + 1000 * atol(arguments[1]);
+          while (read_time_us() < end_time_us) ++iteration_count;
+          return iteration_count > 200000;
+        }""")
+    assert client.explore_program(binary, duration_ms, options=["--bound", 0]).exit_code == 0
+
+
 def test_root_that_fails_after_little_work_time_gets_slow_time(client):
     text = SERVER_TEXT.format(
         work="line_count += 1 + log_level;", condition="index < 1500", check="event_count == 3"

@@ -28,6 +28,7 @@ bool can_avoid_kernel(const Request& request, Word reply) {
 void set_slow_time(bool is_enabled) { has_slow_time = is_enabled; }
 
 uint64_t TimePolicy::get_late_work_time_ns() const {
+  if (has_used_slow_readings()) return UINT64_MAX;
   return idle_work_time_ns_ ? time_jumps_.get_work_time_ns() - *idle_work_time_ns_ : 0;
 }
 
@@ -301,6 +302,10 @@ uint64_t TimePolicy::read_clock_ns(bool is_equal) {
        has_slow_steps()},
       is_equal, state_.waiting);
   timed_access_count_ = 0;
+  if (has_slow_steps()) {
+    ++state_.undo_log.modify(slow_reading_count_);
+    if (has_used_slow_readings()) state_.undo_log.modify(slow_end_step_) = 0;
+  }
   if (const int64_t count = clock_.get_probed_reading_count();
       count != 0 && counter_probe_.add_reading(state_.sync.machine, thread,
                                                state_.threads[thread].context, count - 1)) {

@@ -116,6 +116,11 @@ class TimePolicy {
   // Under slow time, the work after all threads have once been blocked is taken to be
   // finite. Its polls and clock readings are then no sign of a loop that waits for a time.
   bool has_slow_steps() const { return state_.progress.step_count < slow_end_step_; }
+  // A loop that waits for a time would also end by short readings, but only after a million per
+  // second. So this many readings end slow time, and count as unlimited work time.
+  bool has_used_slow_readings() const {
+    return slow_reading_count_ > state_.settings.max_steps / uint64_t{4};
+  }
   void stall_until_deadline(TimeJumps::Cause cause);
   void add_stall(TimeJumps::Cause cause, uint64_t begin_ns, uint64_t work_time_ns = 0);
   bool add_time_jump(TimeJumps::Cause cause, uint64_t duration_ns, const Context& context);
@@ -129,6 +134,7 @@ class TimePolicy {
   TimeSlices slices_{state_.undo_log, state_.settings, [this] { return loops_.locate_loop(); }};
 
   uint64_t slow_end_step_ = 0;
+  uint64_t slow_reading_count_ = 0;
   std::optional<uint64_t> idle_work_time_ns_;  // When all threads were first blocked.
 
   // Only a control schedule, which is never undone, changes these three.
