@@ -11,7 +11,7 @@ so each piece of state must be one of these:
 | Pure | It caches a function of constant data, or affects only the cost. |
 | Replayed | A schedule that uses it runs in a fresh process. |
 
-The snapshot can precede the first thread creation, so "set once" is no class.
+The snapshot can precede the first thread creation, and in a recovery run even the start of the program, so "set once" is no class.
 
 ## CPU
 
@@ -48,7 +48,7 @@ and files. Beyond the first 16 MiB of each, it reads only resident pages, up to 
 | `ScheduleState`, the policies, and the class of each heuristic | Restored by the undo log |
 | Findings, the interval maps of `FileHistories` and `KernelStores` | Restored from a count in the undo log |
 | Fenced writes, the spin detector's visits, `StepSites`, the logs of the race filter and of the predictor, the current tape | Written before they are read, below a count in the undo log |
-| `DeviationOffers`, and the members that are marked as lasting for one step | Reset by each step |
+| `DeviationOffers`, and the members that are marked as lasting for one step | Reset by each step, and by `start_main` |
 | The ending, a displaced stale value, unwatched suspects, the open batch of the race filter and its unordered sum | Reset by `resume_after_rollback` |
 | The reference tape, its differences and the deferred writes | Reset by a rollback; a checkpoint applies the writes |
 | The current loop of `StepFusion` | Reset by a rollback; no checkpoint is taken before its steps are confirmed |
@@ -58,7 +58,7 @@ and files. Beyond the first 16 MiB of each, it reads only resident pages, up to 
 | Stack indexes and groups | Pure: their values depend on earlier schedules, and only their equality is used. |
 | Watched granules, the filter of protected regions, and the race filter's sets of pages "of all schedules so far" | Pure: a superset gives the same findings. |
 | `SegmentResult::arrival`, the copy of a segment's writes, the unions of the race filter | Pure: functions of one result, or of hashed access sets. An imported entry starts without them. |
-| Translated code, results of reductions, decoded instructions, unwind rules, the policies for division, fusion, stack hashes, prediction, references and eviction | Pure |
+| Translated code, crash images by their hashes, results of reductions, decoded instructions, unwind rules, the policies for division, fusion, stack hashes, prediction, references and eviction | Pure |
 
 ## Exceptions
 

@@ -130,9 +130,11 @@ struct Session {
   // A memoizing process watches these from the program's start; see snapshot_mismatch.h.
   std::vector<uint64_t> watched_addresses;
   bool has_slow_time = false;  // See "Slow time" in docs/contributors/time-rules.md.
+  // A memoizing process takes its snapshot before this step, unless a thread is created earlier.
+  uint32_t max_snapshot_step = UINT32_MAX;
 
   void visit_fields(auto& visit) {
-    visit(arguments, has_shared_cache, watched_addresses, has_slow_time);
+    visit(arguments, has_shared_cache, watched_addresses, has_slow_time, max_snapshot_step);
   }
 };
 
@@ -201,7 +203,8 @@ struct BatchRequest {
   bool uses_checkpoint = false;
   // For Mode::kReplay, with only the root. All requests of a session have a text, or none has.
   Substitution substitution;
-  // For a recovery run: the state in which each schedule starts. No memoizing mode applies it.
+  // For a recovery run: the state in which each schedule starts. In a memoizing mode, all
+  // requests of a session have one, or none has.
   CrashState initial_state;
   // Only the executor reads it. If set, a recovery run may take an earlier one's result.
   bool may_reuse_recovery = false;
@@ -423,6 +426,11 @@ struct ScheduleResult {
       step_processes;  // For each of `step_stacks`, the first thread of its process.
   std::vector<uint64_t> missing_watched_addresses;  // For Session::watched_addresses.
   uint64_t death_site = 0;  // If the failure of a child has ended the schedule; see DeathRules.
+  // If a fault before the snapshot has caused kNeedsReplay, the first step that offers a fault.
+  // It is for Session::max_snapshot_step.
+  uint32_t first_fault_step = UINT32_MAX;
+  // Only the executor sets it: why a recovery run of a memoized schedule was replayed.
+  std::string recovery_fallback_cause;
   // Only the executor sets it: the ControlSchedules::FailureCause on a failed check of a recovery
   // run.
   std::optional<uint8_t> recovery_failure_cause;
@@ -431,7 +439,8 @@ struct ScheduleResult {
     visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks,
           step_calls, high_words, deviations, extended_step_count, restricted_loops, time_jumps,
           queried_name_mask, absent_paths, initial_state_hash, control_plan, control_conformance,
-          fault_notes, crash_state, missing_watched_addresses, death_site, step_processes);
+          fault_notes, crash_state, missing_watched_addresses, death_site, step_processes,
+          first_fault_step);
   }
 };
 

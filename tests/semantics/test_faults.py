@@ -6,6 +6,8 @@ from support.client import write_suite
 from support.compiler import compile_program, compile_text
 from support.executors import explore_with_both_executors
 
+pytestmark = pytest.mark.usefixtures("unconditional_memoization")
+
 CALL_FAULTS = ["write", "sync", "read", "connection", "reordering", "loss"]
 
 
@@ -131,8 +133,9 @@ def test_max_switch_step_counts_the_steps_of_both_starts(client, tmp_path):
     )
 
 
-def test_equal_states_share_one_recovery_run(client):
-    """Without threads nothing is memoized, so only a recovery run can be reused."""
+def test_equal_states_share_one_recovery_run(client, monkeypatch):
+    """The first recovery runs that are not cached are replayed, and so the report counts them."""
+    monkeypatch.delenv("HEDDLE_IGNORE_MEMOIZATION_COST")
     binary = compile_text("""
         #include <fcntl.h>
         #include <unistd.h>
@@ -144,4 +147,8 @@ def test_equal_states_share_one_recovery_run(client):
     options = ["--faults", "crash", "--recovery-argument", "recover", "--bound", 1, "--jobs", 1]
     program = client.explore_program(binary, options=options).get_program()
     # There are 12 crashes, and 3 states: no file, an empty one, and one with a byte.
-    assert (program["schedule_count"], program["statistics"]["reused_count"]) == (13, 9)
+    reasons = program["statistics"]["fallback_reasons"]
+    assert program["schedule_count"] == 13
+    assert [(reason["cause"], reason["schedule_count"]) for reason in reasons] == [
+        ("a recovery run: replay is faster", 3)
+    ]

@@ -11,6 +11,8 @@ from semantics.fault_oracle import INPUT_CONTENT, enumerate_schedules, generate_
 from support.compiler import compile_program
 from support.executors import explore_with_both_executors
 
+pytestmark = pytest.mark.usefixtures("unconditional_memoization")
+
 # A soak run sets a higher count.
 SEED_COUNT = int(os.environ.get("HEDDLE_FAULT_SEED_COUNT", "2"))
 

@@ -10,7 +10,6 @@ namespace heddle {
 namespace {
 
 constexpr size_t kMaxFallbackCauseBytes = 200;
-constexpr const char* kFasterReplayCause = "replay is faster";
 // A tree whose root has at most this many children is replayed, up to that many schedules.
 constexpr size_t kMaxDeferringChildCount = 8;
 constexpr size_t kMaxDeferredCount = 24;
@@ -185,9 +184,7 @@ std::vector<runtime_api::ScheduleResult> AutoExecutor::run_memoized_batch(
     memoizer_.set_shared_cache(shared_cache_->get_descriptor());
   }
   try {
-    std::vector<runtime_api::ScheduleResult> results = memoizer_.run_batch(request);
-    memoizer_timer_.add_batch(memoizer_.get_counters(), memoizer_.get_cpu_seconds());
-    return results;
+    return memoizer_.run_batch(request);
   } catch (const Error& error) {
     isolated_count_ = request.prefixes.size() - 1;
     return {
@@ -200,13 +197,15 @@ Execution AutoExecutor::finish_memoized_schedule(Prefix prefix, runtime_api::Sch
   ++costs_.memoized_count;
   if (is_sampled) ++costs_.check_count;
   Record record = replay_.get_record_builder().build_record(std::move(prefix), result);
-  if (!is_sampled && !record.divergence && !replay_.needs_confirmation(record)) {
-    return {.record = std::move(record), .is_reused = result.summary.is_reused};
-  }
-
-  Execution execution = replay_.confirm_record(record);
+  Execution execution = is_sampled || record.divergence || replay_.needs_confirmation(record)
+                            ? replay_.confirm_record(record)
+                            : Execution{std::move(record)};
   if (execution.record.divergence) switch_to_replay("a schedule diverged");
   execution.is_reused = result.summary.is_reused;
+  if (!result.recovery_fallback_cause.empty()) {
+    execution.fallback_reason = {make_record_text(
+        "a recovery run: " + result.recovery_fallback_cause, kMaxFallbackCauseBytes)};
+  }
   return execution;
 }
 

@@ -15,7 +15,6 @@
 
 #include "execution/executor/batch_limiter.h"
 #include "execution/executor/memoization_policy.h"
-#include "execution/executor/memoizer_timer.h"
 #include "execution/executor/replay_executor.h"
 #include "execution/executor/shared_cache_lane.h"
 
@@ -32,7 +31,7 @@ class AutoExecutor final : public Executor {
   void reset_examples(const KeyRange& range) override { replay_.reset_examples(range); }
   void swap_examples() override { replay_.swap_examples(); }
   double get_cpu_seconds() const override;
-  ActivityTimes get_memoizer_times() const override { return memoizer_timer_.get_times(); }
+  ActivityTimes get_memoizer_times() const override { return memoizer_.get_memoizer_times(); }
   void cancel_execution() override;
 
  private:
@@ -56,7 +55,6 @@ class AutoExecutor final : public Executor {
   const ProgramImage& image_;
   std::optional<SharedCacheLane> shared_cache_;  // From the memoizer's first use on.
   TestProcess memoizer_;
-  MemoizerTimer memoizer_timer_;
   size_t deferred_count_ = 0;  // The schedules that were replayed before check_root.
   std::map<Prefix, Record> deferred_records_;  // Those of them that have passed.
   State state_ = State::kUnchecked;

@@ -6,6 +6,8 @@
 
 namespace heddle {
 
+inline constexpr const char* kFasterReplayCause = "replay is faster";
+
 // All figures count from the executor's start, so one costly subtree cannot outweigh earlier gains.
 struct MemoizationCosts {
   uint64_t memoized_count = 0;

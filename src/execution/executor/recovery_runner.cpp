@@ -3,10 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <chrono>
 
-#include "execution/executor/control_schedules.h"
-#include "runtime_api/wire.h"
 #include "search/schedule/outcome.h"
 
 namespace heddle {
@@ -14,16 +11,9 @@ namespace {
 
 using runtime_api::BatchRequest;
 using runtime_api::ScheduleResult;
-using runtime_api::ScheduleStatus;
 
-constexpr size_t kMaxCachedResultBytes = 64 << 20;
-
-bool has_ended_by_crash(const ScheduleResult& result) {
-  return result.summary.status == ScheduleStatus::kExecuted && result.crash_state.crash_count != 0;
-}
-
-void append_elements(auto& sequence, auto& additions) {
-  std::ranges::move(additions, std::back_inserter(sequence));
+void prepend_elements(const auto& earlier, auto& later) {
+  later.insert(later.begin(), earlier.begin(), earlier.end());
 }
 
 // Lets the steps of `result` count from `first_step`.
@@ -68,36 +58,40 @@ void join_summaries(const runtime_api::ScheduleSummary& earlier,
   later.approached_limits |= earlier.approached_limits;
 }
 
-// Continues `result`, which has ended with a crash, by `recovery`.
-void append_recovery(ScheduleResult& result, ScheduleResult recovery) {
-  const uint32_t first_step = result.summary.step_count;
-  shift_steps(recovery, first_step);
-  join_summaries(result.summary, recovery.summary);
-  result.summary = recovery.summary;
-  result.detail = std::move(recovery.detail);
-  result.time_jumps = std::move(recovery.time_jumps);
-  result.recovery_failure_cause = recovery.recovery_failure_cause;
-  result.crash_state = std::move(recovery.crash_state);
-  result.output += recovery.output;
-  result.extended_step_count += recovery.extended_step_count;
-  result.queried_name_mask |= recovery.queried_name_mask;
-  // The finding that has ended the schedule comes first.
-  auto later_findings = recovery.findings.begin();
-  if (later_findings != recovery.findings.end() && !is_memory_outcome(later_findings->kind)) {
-    result.findings.insert(result.findings.begin(), *later_findings++);
+// Makes `result`, which is that of a recovery run, the result of the schedule so far. `earlier` has
+// ended with the crash.
+void prepend_starts(const ScheduleResult& earlier, ScheduleResult& result,
+                    bool keeps_earlier_switch_points) {
+  const uint32_t first_step = earlier.summary.step_count;
+  shift_steps(result, first_step);
+  join_summaries(earlier.summary, result.summary);
+  if (result.recovery_fallback_cause.empty()) {
+    result.recovery_fallback_cause = earlier.recovery_fallback_cause;
   }
-  result.findings.insert(result.findings.end(), later_findings, recovery.findings.end());
-  append_elements(result.switch_points, recovery.switch_points);
-  append_elements(result.sampled_prefix, recovery.sampled_prefix);
-  append_elements(result.restricted_loops, recovery.restricted_loops);
-  append_elements(result.absent_paths, recovery.absent_paths);
-  append_elements(result.deviations, recovery.deviations);
-  append_elements(result.fault_notes, recovery.fault_notes);
-  if (result.steps.size() != first_step) return;  // The trace has reached its limit, or is off.
-  append_elements(result.steps, recovery.steps);
-  append_elements(result.step_stacks, recovery.step_stacks);
-  append_elements(result.step_calls, recovery.step_calls);
-  append_elements(result.high_words, recovery.high_words);
+  result.extended_step_count += earlier.extended_step_count;
+  result.queried_name_mask |= earlier.queried_name_mask;
+  // The finding that has ended the schedule comes first.
+  const bool has_ending_finding =
+      !result.findings.empty() && !is_memory_outcome(result.findings.front().kind);
+  result.findings.insert(result.findings.begin() + (has_ending_finding ? 1 : 0),
+                         earlier.findings.begin(), earlier.findings.end());
+  if (keeps_earlier_switch_points) prepend_elements(earlier.switch_points, result.switch_points);
+  prepend_elements(earlier.output, result.output);
+  prepend_elements(earlier.sampled_prefix, result.sampled_prefix);
+  prepend_elements(earlier.restricted_loops, result.restricted_loops);
+  prepend_elements(earlier.absent_paths, result.absent_paths);
+  prepend_elements(earlier.deviations, result.deviations);
+  prepend_elements(earlier.fault_notes, result.fault_notes);
+  const auto join_traces = [&](const auto& earlier_part, auto& later_part) {
+    // The trace has reached its limit, or is off.
+    if (earlier.steps.size() != first_step) later_part.clear();
+    prepend_elements(earlier_part, later_part);
+  };
+  join_traces(earlier.steps, result.steps);
+  join_traces(earlier.step_stacks, result.step_stacks);
+  join_traces(earlier.step_calls, result.step_calls);
+  join_traces(earlier.step_processes, result.step_processes);
+  join_traces(earlier.high_words, result.high_words);
 }
 
 // Removes the steps of the first start from `guide`, and returns them as a guide.
@@ -114,6 +108,21 @@ runtime_api::Guide take_first_start(runtime_api::Guide& guide) {
   first.steps.resize(step_count);
   first.deviations.resize(entry_count);
   return first;
+}
+
+// Returns a request without prefixes and guide, for the start that follows `earlier_starts`.
+BatchRequest make_recovery_request(const BatchRequest& original,
+                                   const StartResult& earlier_starts) {
+  BatchRequest request{.time_budget_ms = original.time_budget_ms,
+                       .trace_detail = original.trace_detail,
+                       .may_reuse_recovery = original.may_reuse_recovery,
+                       .repeats_commands = original.repeats_commands};
+  // A sample draws new priorities for each start, and has at most `depth` crashes.
+  if (earlier_starts.final_state->state.crash_count < original.sample.depth) {
+    request.sample = original.sample;
+    request.sample.seed += earlier_starts.result.summary.fingerprint;
+  }
+  return request;
 }
 
 }  // namespace
@@ -133,137 +142,100 @@ Prefix rebase_entries(std::span<const PrefixEntry> entries, uint32_t first_step)
 }
 
 RecoveryRunner::RecoveryRunner(const ProgramImage& image, runtime_api::Mode mode)
-    : settings_(image.get_manifest().settings),
-      process_(image,
-               runtime_api::is_monitor_mode(mode) ? runtime_api::Mode::kMonitorReplay
-                                                  : runtime_api::Mode::kReplay,
-               TestProcess::Start::kRecovery) {}
+    : settings_(image.get_manifest().settings), executor_(image, mode) {}
 
 std::vector<ScheduleResult> RecoveryRunner::run_batch(const BatchRequest& request,
                                                       const BatchRunner& run_first_starts) {
-  // The schedules that differ only in a recovery run are adjacent, and share their first start.
-  BatchRequest first_request = request;
-  first_request.prefixes.clear();
-  runtime_api::Guide later_guide = request.guide;
-  first_request.guide = take_first_start(later_guide);
-  std::vector<size_t> first_start_indexes;
-  for (const Prefix& prefix : request.prefixes) {
-    Prefix first(prefix.data(), prefix.data() + count_first_start_entries(prefix));
-    if (first_request.prefixes.empty() || first_request.prefixes.back() != first) {
-      first_request.prefixes.push_back(std::move(first));
-    }
-    first_start_indexes.push_back(first_request.prefixes.size() - 1);
-  }
-  std::vector<ScheduleResult> first_results =
-      find_or_run_first_starts(first_request, run_first_starts);
+  Batch batch{request, run_first_starts};
+  batch.results.reserve(request.prefixes.size());
+  finish_schedules(batch, {request.prefixes, nullptr, 0, request.guide});
+  return std::move(batch.results);
+}
 
-  const BatchRequest later_request{.trace_detail = request.trace_detail,
-                                   .sample = request.sample,
-                                   .guide = std::move(later_guide),
-                                   .may_reuse_recovery = request.may_reuse_recovery,
-                                   .repeats_commands = request.repeats_commands};
-  const auto deadline =
-      std::chrono::steady_clock::now() + std::chrono::milliseconds(request.time_budget_ms);
+// The schedules that share their next start are adjacent. The distinct next starts run as one
+// request, so that a memoizing process can take each from a checkpoint of the previous one.
+bool RecoveryRunner::finish_schedules(Batch& batch, Group group) {
+  const StartResult* earlier = group.earlier_starts;
+  const HashedCrashState* state = earlier != nullptr ? earlier->final_state.get() : nullptr;
+  BatchRequest request =
+      earlier != nullptr ? make_recovery_request(batch.request, *earlier) : batch.request;
+  request.guide = take_first_start(group.guide);
+  const bool uses_cache = request.may_reuse_recovery && !request.is_sampled();
+  std::vector<Start> starts = list_starts(group);
+  request.prefixes.clear();
+  for (Start& start : starts) {
+    Prefix prefix =
+        rebase_entries(start.entries, earlier != nullptr ? earlier->result.summary.step_count : 0);
+    start.key = StartCache::make_key(state, request.trace_detail, prefix);
+    if (uses_cache) start.cached_result = cache_.find_result(start.key);
+    if (!start.cached_result) request.prefixes.push_back(std::move(prefix));
+  }
+  std::vector<ScheduleResult> new_results = run_starts(batch, state, std::move(request));
+
+  auto new_result = new_results.begin();
+  bool is_complete = true;
+  for (const Start& start : starts) {
+    const bool is_new = !start.cached_result;
+    if (is_new && new_result == new_results.end()) return false;
+    StartResult result =
+        is_new ? make_start_result(std::move(*new_result++)) : *start.cached_result;
+    // Later batches need a first start again only if it is not used now, or its recovery run has
+    // further schedules. Those after an unfinished one are not used.
+    const bool is_needed_later =
+        state != nullptr || !is_complete || start.prefixes.back().size() > start.entries.size();
+    if (is_new && uses_cache && is_needed_later) cache_.add_result(start.key, result);
+    if (is_complete) is_complete = finish_start(batch, group, start, std::move(result));
+  }
+  return is_complete;
+}
+
+std::vector<RecoveryRunner::Start> RecoveryRunner::list_starts(const Group& group) {
+  std::vector<Start> starts;
+  for (const Prefix& prefix : group.prefixes) {
+    auto entries = std::span(prefix).subspan(group.earlier_entry_count);
+    entries = entries.first(count_first_start_entries(entries));
+    if (starts.empty() || !std::ranges::equal(starts.back().entries, entries)) {
+      starts.push_back({entries, {&prefix, 1}});
+    } else {
+      starts.back().prefixes = {starts.back().prefixes.data(), &prefix + 1};
+    }
+  }
+  return starts;
+}
+
+std::vector<ScheduleResult> RecoveryRunner::run_starts(Batch& batch, const HashedCrashState* state,
+                                                       BatchRequest request) {
+  using Clock = std::chrono::steady_clock;
   std::vector<ScheduleResult> results;
-  for (size_t index = 0; index < request.prefixes.size(); ++index) {
-    const size_t first_index = first_start_indexes[index];
-    const bool is_shared = index > 0 && first_start_indexes[index - 1] == first_index;
-    if (first_index == first_results.size() ||
-        (is_shared && std::chrono::steady_clock::now() > deadline)) {
-      break;
-    }
-    const bool is_needed_again =
-        index + 1 < request.prefixes.size() && first_start_indexes[index + 1] == first_index;
-    results.push_back(is_needed_again ? first_results[first_index]
-                                      : std::move(first_results[first_index]));
-    finish_schedule(
-        later_request,
-        std::span(request.prefixes[index]).subspan(first_request.prefixes[first_index].size()),
-        results.back());
+  if (state == nullptr) {
+    if (!request.prefixes.empty()) results = batch.run_first_starts(request);
+    batch.deadline = Clock::now() + std::chrono::milliseconds(request.time_budget_ms);
+  } else if (!request.prefixes.empty() &&
+             (batch.results.empty() || Clock::now() <= batch.deadline)) {
+    request.initial_state = state->state;
+    results = executor_.run_batch(request);
   }
   return results;
 }
 
-// The schedules of one recovery run may take many batches.
-std::vector<ScheduleResult> RecoveryRunner::find_or_run_first_starts(
-    const BatchRequest& request, const BatchRunner& run_first_starts) {
-  if (!request.may_reuse_recovery || request.is_sampled()) return run_first_starts(request);
-  if (last_crash_ && last_crash_->prefix == request.prefixes.front() &&
-      last_crash_->trace_detail == request.trace_detail) {
-    return {last_crash_->result};
-  }
-  std::vector<ScheduleResult> results = run_first_starts(request);
-  if (has_ended_by_crash(results.back())) {
-    last_crash_ = {request.prefixes[results.size() - 1], request.trace_detail, results.back()};
-  }
-  return results;
-}
-
-void RecoveryRunner::finish_schedule(const BatchRequest& request,
-                                     std::span<const PrefixEntry> entries, ScheduleResult& result) {
-  if (!has_ended_by_crash(result)) return;
-  runtime_api::Guide later_guide = request.guide;
-  while (has_ended_by_crash(result)) {
-    const size_t entry_count = count_first_start_entries(entries);
-    BatchRequest recovery_request = request;
-    recovery_request.prefixes = {
-        rebase_entries(entries.first(entry_count), result.summary.step_count)};
-    recovery_request.guide = take_first_start(later_guide);
-    // A sample draws new priorities for each start, and has at most `depth` crashes.
-    recovery_request.sample.seed += result.summary.fingerprint;
-    if (result.crash_state.crash_count >= request.sample.depth) recovery_request.sample = {};
-    entries = entries.subspan(entry_count);
-    ScheduleResult recovery = find_or_run_recovery(std::move(result.crash_state), recovery_request);
+bool RecoveryRunner::finish_start(Batch& batch, const Group& group, const Start& start,
+                                  StartResult&& start_result) {
+  ScheduleResult& result = start_result.result;
+  if (group.earlier_starts != nullptr) {
     // Only the switch points after the last entry count.
-    if (entry_count != 0 || !recovery.sampled_prefix.empty()) result.switch_points.clear();
-    append_recovery(result, std::move(recovery));
+    const bool has_entry = !start.entries.empty() || !result.sampled_prefix.empty();
+    prepend_starts(group.earlier_starts->result, result, !has_entry);
+  }
+  if (start_result.final_state) {
+    return finish_schedules(batch, {start.prefixes, &start_result,
+                                    group.earlier_entry_count + start.entries.size(), group.guide});
   }
   remove_late_switch_points(result.switch_points, settings_.get_switch_step_limit());
   result.output.erase(
       0, result.output.size() - std::min<size_t>(result.output.size(), settings_.max_output_bytes));
-}
-
-ScheduleResult RecoveryRunner::find_or_run_recovery(runtime_api::CrashState state,
-                                                    const BatchRequest& request) {
-  if (!request.may_reuse_recovery || request.is_sampled()) {
-    return run_recovery(std::move(state), request);
-  }
-  const XXH128_hash_t hash = XXH3_128bits(state.image.data(), state.image.size());
-  CacheKey key{hash.low64, hash.high64, state.crash_count, request.trace_detail,
-               request.prefixes.front()};
-  if (const auto entry = cached_results_.find(key); entry != cached_results_.end()) {
-    return entry->second;
-  }
-  ScheduleResult result = run_recovery(std::move(state), request);
-  // These two may depend on the machine.
-  if (result.summary.status == ScheduleStatus::kFailed ||
-      result.summary.exceeded_limit != runtime_api::kNoLimit) {
-    return result;
-  }
-  runtime_api::Encoder encoder;
-  encoder(result);
-  const size_t size_bytes = sizeof key + sizeof result + encoder.bytes.size();
-  if ((cached_bytes_ += size_bytes) > kMaxCachedResultBytes) {
-    cached_results_.clear();
-    cached_bytes_ = size_bytes;
-  }
-  cached_results_.emplace(std::move(key), result).first->second.summary.is_reused = true;
-  return result;
-}
-
-// The control schedules of a failed check start from the same state.
-ScheduleResult RecoveryRunner::run_recovery(runtime_api::CrashState state,
-                                            const BatchRequest& request) {
-  process_.set_initial_state(std::move(state));
-  ScheduleResult result = std::move(process_.run_batch(request).front());
-  if (result.summary.status == ScheduleStatus::kExecuted && result.summary.has_failed_check &&
-      !result.time_jumps.empty() && !result.findings.empty()) {
-    result.recovery_failure_cause = static_cast<uint8_t>(
-        ControlSchedules(process_, settings_.get_max_stall_ns())
-            .classify_failure(request.is_sampled() ? result.sampled_prefix : request.prefixes[0],
-                              result));
-  }
-  return result;
+  batch.results.insert(batch.results.end(), start.prefixes.size() - 1, result);
+  batch.results.push_back(std::move(result));
+  return true;
 }
 
 }  // namespace heddle

@@ -1,18 +1,15 @@
 // Continues the schedules that have a crash or a power loss. To the runtime, each start of the
 // program is a schedule of its own, which may end with a CrashState. This class divides a prefix
 // among the starts, runs the later ones, and joins their results, so no other part of the executor
-// can tell. The result of a recovery run is a function of its state and of its part of the prefix,
-// and is cached by those.
+// can tell.
 #pragma once
 
+#include <chrono>
 #include <functional>
-#include <map>
-#include <memory>
-#include <optional>
 #include <span>
-#include <tuple>
 
-#include "execution/executor/test_process.h"
+#include "execution/executor/recovery_executor.h"
+#include "execution/executor/start_cache.h"
 
 namespace heddle {
 
@@ -34,34 +31,48 @@ class RecoveryRunner {
   std::vector<runtime_api::ScheduleResult> run_batch(const runtime_api::BatchRequest& request,
                                                      const BatchRunner& run_first_starts);
 
-  double get_cpu_seconds() const { return process_.get_cpu_seconds(); }
-  void cancel_execution() { process_.cancel_execution(); }
+  double get_cpu_seconds() const { return executor_.get_cpu_seconds(); }
+  ActivityTimes get_memoizer_times() const { return executor_.get_memoizer_times(); }
+  void cancel_execution() { executor_.cancel_execution(); }
 
  private:
-  // The two words of the image's hash, the crash count, the trace detail and the prefix.
-  using CacheKey = std::tuple<uint64_t, uint64_t, uint32_t, runtime_api::TraceDetail, Prefix>;
-
-  struct FirstStart {
-    Prefix prefix;
-    runtime_api::TraceDetail trace_detail;
-    runtime_api::ScheduleResult result;
+  struct Batch {
+    const runtime_api::BatchRequest& request;
+    const BatchRunner& run_first_starts;
+    std::chrono::steady_clock::time_point deadline;  // For the recovery runs.
+    std::vector<runtime_api::ScheduleResult> results;
   };
 
-  std::vector<runtime_api::ScheduleResult> find_or_run_first_starts(
-      const runtime_api::BatchRequest& request, const BatchRunner& run_first_starts);
-  // `result` is that of the first start, and `entries` are those of the later ones.
-  void finish_schedule(const runtime_api::BatchRequest& request,
-                       std::span<const PrefixEntry> entries, runtime_api::ScheduleResult& result);
-  runtime_api::ScheduleResult find_or_run_recovery(runtime_api::CrashState state,
-                                                   const runtime_api::BatchRequest& request);
-  runtime_api::ScheduleResult run_recovery(runtime_api::CrashState state,
-                                           const runtime_api::BatchRequest& request);
+  // Schedules that share the starts so far.
+  struct Group {
+    std::span<const Prefix> prefixes;
+    const StartResult* earlier_starts;  // Joined. Null before the first start.
+    size_t earlier_entry_count;
+    runtime_api::Guide guide;  // Of the remaining starts.
+  };
+
+  // The next start of some schedules of a Group.
+  struct Start {
+    std::span<const PrefixEntry> entries;
+    std::span<const Prefix> prefixes;
+    StartHash key;
+    std::shared_ptr<const StartResult> cached_result;
+  };
+
+  // These two append the results of the schedules to those of `batch`. They return false if some
+  // are missing.
+  bool finish_schedules(Batch& batch, Group group);
+  bool finish_start(Batch& batch, const Group& group, const Start& start,
+                    StartResult&& start_result);
+  static std::vector<Start> list_starts(const Group& group);
+  // Returns the results for a leading part of `request.prefixes`, which is empty if the time is
+  // over. `state` is null for first starts.
+  std::vector<runtime_api::ScheduleResult> run_starts(Batch& batch, const HashedCrashState* state,
+                                                      runtime_api::BatchRequest request);
 
   const ScheduleSettings& settings_;
-  TestProcess process_;
-  std::optional<FirstStart> last_crash_;
-  std::map<CacheKey, runtime_api::ScheduleResult> cached_results_;
-  size_t cached_bytes_ = 0;
+  RecoveryExecutor executor_;
+  StartCache cache_;
 };
 
 }  // namespace heddle

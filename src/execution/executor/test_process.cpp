@@ -6,6 +6,8 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "base/text.h"
 #include "execution/executor/expected_deaths.h"
@@ -128,6 +130,12 @@ double TestProcess::get_cpu_seconds() const {
          (recovery_runner_ ? recovery_runner_->get_cpu_seconds() : 0);
 }
 
+ActivityTimes TestProcess::get_memoizer_times() const {
+  ActivityTimes times = memoizer_timer_.get_times();
+  if (recovery_runner_) times.add_times(recovery_runner_->get_memoizer_times());
+  return times;
+}
+
 SandboxOptions TestProcess::make_sandbox_options() const {
   const Manifest& manifest = image_.get_manifest();
   SandboxOptions options{.command = make_placeholders(arguments_),
@@ -242,7 +250,8 @@ bool ignores_memoization_cost() { return std::getenv("HEDDLE_IGNORE_MEMOIZATION_
 
 bool TestProcess::send_configuration() const {
   const Manifest& manifest = image_.get_manifest();
-  const int memoizer_count = manifest.monitored_code.empty() ? 1 : 2;
+  const int memoizer_count =
+      (manifest.monitored_code.empty() ? 1 : 2) * (manifest.settings.has_crash_faults() ? 2 : 1);
   const runtime_api::Configuration configuration{
       mode_,
       manifest.settings,
@@ -285,7 +294,7 @@ bool TestProcess::begin_session() {
   }
   is_configured_ = is_configured_ || send_configuration();
   const runtime_api::Session session{arguments_, shared_cache_descriptor_ >= 0, watched_addresses_,
-                                     has_slow_time_};
+                                     has_slow_time_, max_snapshot_step_};
   const runtime_api::DescriptorMessage descriptor(shared_cache_descriptor_);
   return is_configured_ && runtime_api::send_message(socket_.get(), session) &&
          (!session.has_shared_cache ||
@@ -391,6 +400,7 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_starts(
     results = run_on_fitting_snapshot(request);
   }
   if (request.prefixes.front().empty() && results.front().detail == runtime_api::kLongTestCause &&
+      request.initial_state.crash_count == 0 && max_snapshot_step_ == UINT32_MAX &&
       request.sample.depth == 0 && request.trace_detail == runtime_api::TraceDetail::kNone) {
     image_.set_length(ProgramImage::Length::kTooLongToMemoize);
   }
@@ -440,6 +450,13 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_on_fitting_snapshot(
     const runtime_api::BatchRequest& request) {
   set_busy(true);
   std::vector<runtime_api::ScheduleResult> results = exchange_batch(request);
+  const uint32_t first_fault_step =
+      std::ranges::min_element(results, {}, &runtime_api::ScheduleResult::first_fault_step)
+          ->first_fault_step;
+  if (first_fault_step != UINT32_MAX && !std::exchange(has_tried_earlier_snapshot_, true)) {
+    move_snapshot(first_fault_step);
+    results = exchange_batch(request);
+  }
   if (runtime_api::is_snapshot_mismatch(results.front()) &&
       add_watched_addresses(results.front())) {
     stop_process();
@@ -448,6 +465,25 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_on_fitting_snapshot(
   if (results.size() > 1 && runtime_api::is_snapshot_mismatch(results.back())) results.pop_back();
   set_busy(false);
   return results;
+}
+
+// Keeps the later snapshot if the root needs a replay from the earlier one, as it does if the steps
+// between the two change the real memory mappings.
+void TestProcess::move_snapshot(uint32_t first_fault_step) {
+  stop_process();
+  max_snapshot_step_ = first_fault_step;
+  try {
+    const runtime_api::ScheduleResult root = exchange_batch({.prefixes = {Prefix{}}}).front();
+    if (root.summary.status == runtime_api::ScheduleStatus::kExecuted ||
+        runtime_api::is_snapshot_mismatch(root)) {
+      return;
+    }
+  } catch (const Error&) {
+    max_snapshot_step_ = UINT32_MAX;
+    throw;
+  }
+  stop_process();
+  max_snapshot_step_ = UINT32_MAX;
 }
 
 // Returns whether to restart the process. Each restart loses its cache, so their number is limited.
@@ -477,6 +513,7 @@ std::vector<runtime_api::ScheduleResult> TestProcess::exchange_batch(
   current_cpu_seconds_ =
       std::max(current_cpu_seconds_,
                static_cast<double>(response.cpu_time_us) / 1e6 - session_start_cpu_seconds_);
+  memoizer_timer_.add_batch(counters_, previous_cpu_seconds_ + current_cpu_seconds_);
   for (runtime_api::ScheduleResult& result : response.results) {
     if (result.output.size() > settings.max_output_bytes) {
       result.output.erase(0, result.output.size() - settings.max_output_bytes);

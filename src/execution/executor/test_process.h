@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "execution/executor/memoizer_timer.h"
 #include "execution/executor/program_image.h"
 #include "execution/sandbox/sandboxed_process.h"
 #include "runtime_api/messages.h"
@@ -60,6 +61,8 @@ class TestProcess {
   // As in BatchResponse, and not validated.
   const std::vector<uint64_t>& get_counters() const { return counters_; }
   double get_cpu_seconds() const;
+  // Of the memoizing processes, with that of the recovery runs.
+  ActivityTimes get_memoizer_times() const;
 
   // Makes the current and all later calls fail. Callable from any thread.
   void cancel_execution();
@@ -71,6 +74,7 @@ class TestProcess {
   SandboxOptions make_sandbox_options() const;
   std::vector<runtime_api::ScheduleResult> run_on_fitting_snapshot(
       const runtime_api::BatchRequest& request);
+  void move_snapshot(uint32_t first_fault_step);
   bool add_watched_addresses(const runtime_api::ScheduleResult& result);
   void measure_root_length();
   // Runs the root in another process, with `death_rules`.
@@ -111,9 +115,12 @@ class TestProcess {
   bool has_session_ = false;
   std::vector<uint64_t> watched_addresses_;  // As in Session.
   bool has_slow_time_ = false;               // The same.
+  uint32_t max_snapshot_step_ = UINT32_MAX;  // The same.
+  bool has_tried_earlier_snapshot_ = false;
   int watch_restart_count_ = 0;
   std::vector<runtime_api::Module> modules_;
   std::vector<uint64_t> counters_;
+  MemoizerTimer memoizer_timer_;
   double session_start_cpu_seconds_ = 0;  // Of the process.
   double previous_cpu_seconds_ = 0;
   double current_cpu_seconds_ = 0;

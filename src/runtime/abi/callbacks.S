@@ -337,6 +337,8 @@ internal heddle_describe_instruction
   helper_call heddle_on_describe_instruction, ret
 internal heddle_get_command_request
   helper_call heddle_on_get_command_request, ret
+internal heddle_read_crash_image
+  helper_call heddle_on_read_crash_image, ret
 internal heddle_write_output
   helper_call heddle_on_write_output, ret
 

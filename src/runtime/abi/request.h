@@ -62,7 +62,7 @@ enum class Service : uint8_t {
   // `object` is the text of a FaultNote on the last fault, and `value` the ID of a change or 0.
   kDescribeFault,
   kSetStepHook,  // From now on, each step ends with a call of the guest function at `value`.
-  kEndStepHook,  // That function has finished.
+  kEndHook,      // A guest function that the host has called has finished.
   kControlLeakCheck,
   kReportFailedCheck,    // A test framework has printed its first failed check.
   kNoteException,        // The thread has allocated the exception `object`.
@@ -100,12 +100,14 @@ enum class Service : uint8_t {
 
   // These end the schedule.
   kAssertion,  // `object` is the expression, `value` the file and `operand` the line.
-  kCrash,   // `object` is the message or null, `value` the signal and `operand` the address, or the
-            // process for SIGALRM.
-  kHang,    // `object` is the message, `value` an instruction address and `operand` a Limit.
-  kRefuse,  // `object` names what is not modelled. `value` is 0 or kMemoryLimit.
+  kCrash,  // `object` is the message or null, `value` the signal and `operand` the address, or the
+           // process for SIGALRM.
+  // `object` is a CrashState::image, and `value` its ContentHash. The lower half of `operand` is
+  // its size, and the upper half its crash count.
+  kEndByFault,
+  kHang,         // `object` is the message, `value` an instruction address and `operand` a Limit.
+  kRefuse,       // `object` names what is not modelled. `value` is 0 or kMemoryLimit.
   kNeedsReplay,  // `object` names what the memoizing executor cannot do.
-  kEndByFault,   // The `value` bytes at `object` are a CrashState::image, and `operand` its count.
 };
 
 // What an assertion, an abort or a fault does in a process.

@@ -118,6 +118,8 @@ int64_t heddle_run_system_call(const SystemCall* call);
 void heddle_check_read(const void* address, size_t size);
 void heddle_check_write(const void* address, size_t size);
 void heddle_write_output(const void* address, size_t size);
+// Only for restore_crash_state, whose reply identifies the image.
+void heddle_read_crash_image(void* destination, uint64_t offset, size_t size);
 
 // Labels that the translator and the signal handlers refer to.
 extern const char heddle_leave_guest[], heddle_end_part[], heddle_begin_part[],

@@ -87,7 +87,6 @@ struct alignas(kPageSize) GuestConfiguration {
   AddressRange libc_range;
   LibcFunctions libc;
   ScheduleSettings settings;
-  uint32_t crash_count;  // The crashes and power losses before this start.
   bool is_sandboxed;
   bool has_race_rules;      // As in runtime_api::Configuration. Only the host reads it.
   bool is_long_test;        // The same.

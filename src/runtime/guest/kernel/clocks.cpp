@@ -9,6 +9,7 @@
 #include "runtime/abi/x87_state.h"
 #include "runtime/guest/kernel/core/kernel_thread.h"
 #include "runtime/guest/kernel/core/scheduling.h"
+#include "runtime/guest/kernel/faults/crash_image.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/sync/cancellation.h"
 
@@ -38,7 +39,7 @@ int64_t get_start_time_ns(clockid_t clock) {
   if (is_cpu_clock(clock)) return 0;
   // No clock runs backward across a crash.
   constexpr int64_t kDayNs = 86'400 * kSecondNs;
-  const int64_t downtime_ns = guest_configuration.crash_count * kDayNs;
+  const int64_t downtime_ns = get_crash_count() * kDayNs;
   switch (clock) {
     case CLOCK_REALTIME:
     case CLOCK_REALTIME_COARSE:

@@ -13,6 +13,7 @@
 #include "runtime/guest/kernel/core/kernel_process.h"
 #include "runtime/guest/kernel/core/scheduling.h"
 #include "runtime/guest/kernel/core/user_memory.h"
+#include "runtime/guest/kernel/faults/crash_image.h"
 #include "runtime/guest/process_variables.h"
 #include "runtime/host/support/hash.h"
 
@@ -166,7 +167,7 @@ std::optional<int64_t> emulate_machine_query(const SystemCall& call) {
 void fill_random_bytes(uint8_t* destination, size_t size) {
   record_hidden_change();
   uint64_t& counter = get_guest_thread().random_counter;
-  const uint64_t seed = uint64_t{guest_configuration.crash_count} << 32 | current_thread_id;
+  const uint64_t seed = uint64_t{get_crash_count()} << 32 | current_thread_id;
   uint64_t bits = 0;
   for (size_t index = 0; index < size; ++index, bits >>= 8) {
     if (index % 8 == 0) bits = hash_bytes(&++counter, sizeof counter, seed);

@@ -212,9 +212,7 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
     return;
   }
   if (request.header.service == Service::kEndByFault) {
-    const AddressRange image{request.object, request.object + value};
-    machine.load_memory(image);
-    result.crash_state = {static_cast<uint32_t>(operand), std::string(to_text(image))};
+    result.crash_state = scheduler.get_faults().read_crash_state(request);
     return;
   }
 

@@ -71,6 +71,26 @@ bool FaultOffers::is_exempt(ThreadId thread, bool is_exit) {
   return *is_suppressed;
 }
 
+runtime_api::CrashState FaultOffers::read_crash_state(const Request& request) const {
+  constexpr uint64_t kMaxCachedImageBytes = 16 * kMebibyte;
+  constexpr uint64_t kEntryBytes = 128;
+  const auto crash_count = static_cast<uint32_t>(request.operand >> 64);
+  if (const auto entry = images_by_hash_.find(request.value); entry != images_by_hash_.end()) {
+    return {crash_count, entry->second};
+  }
+  const AddressRange image{request.object, request.object + static_cast<uint64_t>(request.operand)};
+  state_.sync.machine.load_memory(image);
+  // A prediction has then failed, and memory is that of another schedule.
+  if (state_.sync.machine.is_predicted()) return {};
+  if ((cached_image_bytes_ += kEntryBytes + image.size()) > kMaxCachedImageBytes) {
+    images_by_hash_.clear();
+    cached_image_bytes_ = 0;
+  } else if (state_.undo_log.is_logging()) {
+    images_by_hash_.emplace(request.value, to_text(image));
+  }
+  return {crash_count, std::string(to_text(image))};
+}
+
 void FaultOffers::add_note(ThreadId thread) {
   if (state_.undo_log.is_logging()) return;
   const Request& request = state_.threads[thread].request;

@@ -2,6 +2,7 @@
 // calls, makes the offers deviations, and keeps the explanations for a trace.
 #pragma once
 
+#include <map>
 #include <span>
 #include <unordered_map>
 
@@ -21,6 +22,10 @@ class FaultOffers {
   std::optional<Word> offer_fault(ThreadId thread);
   void add_note(ThreadId thread);
 
+  // `request` has Service::kEndByFault. Reads no guest memory if the image is a recent one, so a
+  // schedule with a crash can be predicted.
+  runtime_api::CrashState read_crash_state(const Request& request) const;
+
   // Empty in a memoizing process, which makes no trace.
   const std::vector<runtime_api::FaultNote>& get_notes() const { return notes_; }
 
@@ -29,6 +34,8 @@ class FaultOffers {
 
   ScheduleState& state_;
   std::vector<std::optional<bool>> are_stacks_suppressed_;  // By the index of the stack.
+  mutable std::map<Word, std::string> images_by_hash_;
+  mutable uint64_t cached_image_bytes_ = 0;
   // These are not in the undo log, so they change only while that is off.
   std::unordered_map<uint64_t, uint32_t> steps_by_change_id_;
   std::vector<runtime_api::FaultNote> notes_;

@@ -240,14 +240,11 @@ bool is_next_step_sequential(Scheduler& scheduler) {
 }  // namespace
 
 bool run_sequential_steps(Scheduler& scheduler, TraceDetail trace_detail, ScheduleResult& result,
-                          const Prefix& prefix) {
+                          uint32_t end_step) {
   const ScheduleProgress& progress = scheduler.get_progress();
-  const auto is_sequential = [&] {
-    return is_next_step_sequential(scheduler) &&
-           (prefix.empty() || progress.step_count < prefix.front().step);
-  };
   DeviationOffers& deviations = scheduler.get_deviations();
-  while (is_sequential() && scheduler.prepare_step() != nullptr) {
+  while (is_next_step_sequential(scheduler) && progress.step_count < end_step &&
+         scheduler.prepare_step() != nullptr) {
     deviations.begin_step(progress.step_count);
     execute_traced_step(scheduler, 0, trace_detail, result);
     if (progress.step_count <= scheduler.get_settings().get_switch_step_limit()) {
@@ -257,12 +254,13 @@ bool run_sequential_steps(Scheduler& scheduler, TraceDetail trace_detail, Schedu
   return !scheduler.has_ended();
 }
 
-bool force_sequential_steps(Scheduler& scheduler, const Prefix& prefix) {
+bool force_sequential_steps(Scheduler& scheduler, const Prefix& prefix, uint32_t end_step) {
   StepObserver observer;
   ScheduleResult unused;
-  for (auto entry = prefix.begin();
-       run_sequential_steps(scheduler, TraceDetail::kNone, unused, Prefix(entry, prefix.end()));) {
-    if (entry == prefix.end() || !is_next_step_sequential(scheduler)) return true;
+  const auto end_entry = std::ranges::lower_bound(prefix, end_step, {}, &PrefixEntry::step);
+  for (auto entry = prefix.begin(); run_sequential_steps(
+           scheduler, TraceDetail::kNone, unused, entry != end_entry ? entry->step : end_step);) {
+    if (entry == end_entry || !is_next_step_sequential(scheduler)) return true;
     const auto end = std::find_if(
         entry, prefix.end(), [&](const PrefixEntry& later) { return later.step != entry->step; });
     const StepOptions* options = scheduler.prepare_step();
@@ -286,10 +284,16 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   const PollingLoops& polling_loops = scheduler.get_polling_loops();
   DeviationOffers& deviations = scheduler.get_deviations();
   std::optional<PctSampler> sampler;
-  if (runtime_api::SampleParameters sample = request.sample; sample.depth != 0) {
-    sample.step_count = std::min(sample.step_count, scheduler.get_switch_step_limit());
-    sampler.emplace(sample, progress.step_count);
-  }
+  const bool is_sample = request.sample.depth != 0;
+  // A sample starts after the sequential steps, whether or not the caller has run them.
+  const auto start_sampler = [&] {
+    if (!sampler && !is_next_step_sequential(scheduler)) {
+      runtime_api::SampleParameters sample = request.sample;
+      sample.step_count = std::min(sample.step_count, scheduler.get_switch_step_limit());
+      sampler.emplace(sample, progress.step_count);
+    }
+    return sampler.has_value();
+  };
   std::unique_ptr<GuidedSampler> guided_sampler;
   if (!request.guide.steps.empty()) {
     guided_sampler = std::make_unique<GuidedSampler>(request.guide, progress.step_count);
@@ -315,7 +319,7 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
       next_entry = end;
     } else if (guided_sampler && step < switch_step_limit) {
       run_guided_step(scheduler, *options, *guided_sampler, result);
-    } else if (sampler && step < switch_step_limit) {
+    } else if (is_sample && step < switch_step_limit && start_sampler()) {
       run_sampled_step(scheduler, *options, *sampler, request.trace_detail, result);
     } else if (request.trace_detail == TraceDetail::kNone) {
       offer_stalls(scheduler, *options);

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "runtime/guest/kernel/faults/crash_points.h"
 #include "runtime/host/scheduler/atomic_batches.h"
 #include "runtime/host/support/word_hash.h"
 
@@ -18,9 +19,19 @@ uint64_t hash_deviations(std::span<const runtime_api::Deviation> deviations) {
 
 }  // namespace
 
-void Scheduler::start_main(const Context& context) {
-  state_.threads[0].context = context;
-  runner_.run_thread(0, 0);
+void Scheduler::start_main(const Context& context, std::optional<ContentHash> image_hash) {
+  // This is no step, but it reads the state that each step resets.
+  state_.undo_log.modify(state_.progress);
+  state_.enabled = state_.waiting = {};
+  state_.sync.deviations.begin_step(0);
+  state_.sync.machine.begin_step(0);
+  time_.begin_step(0, 0);
+
+  state_.undo_log.modify(state_.threads[0]).context = context;
+  if (!image_hash ||
+      runner_.run_hook(0, to_address(restore_crash_state), std::bit_cast<Word>(*image_hash))) {
+    runner_.run_thread(0, 0);
+  }
 }
 
 void Scheduler::resume_after_rollback() {

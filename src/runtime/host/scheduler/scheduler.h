@@ -34,6 +34,7 @@
 
 #include "runtime/host/scheduler/step_fusion.h"
 #include "runtime/host/scheduler/thread_runner.h"
+#include "runtime/host/support/content_hash.h"
 #include "runtime_api/messages.h"
 
 namespace heddle::runtime {
@@ -53,8 +54,9 @@ class Scheduler {
             const ScheduleSettings& settings)
       : state_(machine, undo_log, happens_before, settings) {}
 
-  // Runs main from `context` to its first visible operation.
-  void start_main(const Context& context);
+  // Runs main from `context` to its first visible operation. A recovery run first restores the
+  // crash image with `image_hash`. A rollback may return to the state before this call.
+  void start_main(const Context& context, std::optional<ContentHash> image_hash = std::nullopt);
 
   // Call these two alternately, until prepare_step returns null.
   [[gnu::flatten]] const StepOptions* prepare_step();

@@ -15,7 +15,7 @@ constexpr uint64_t kMaxServiceLoopLength = 256;
 void ThreadRunner::run_thread(ThreadId thread, Word reply) {
   bool is_suspended = run_segments(thread, reply);
   if (state_.step_hook_address != 0 && is_suspended) [[unlikely]] {
-    is_suspended = run_step_hook(thread);
+    is_suspended = run_hook(thread, state_.step_hook_address, 0);
     arrival_hash_ = hash_arrival(state_.threads[thread].context, state_.threads[thread].request);
   }
   state_.is_first_creation = false;
@@ -110,21 +110,18 @@ bool ThreadRunner::suspend_endless_child(ThreadId thread) {
   return true;
 }
 
-// Runs the hook below the suspended thread's stack frames. It is code of the kernel model, which
-// makes no checked access, so neither the detector nor a policy sees its segments. Returns false if
-// it has ended the schedule.
-bool ThreadRunner::run_step_hook(ThreadId thread) {
+bool ThreadRunner::run_hook(ThreadId thread, uint64_t address, Word first_reply) {
   constexpr uint64_t kRedZoneBytes = 128;
   only_segment_ = nullptr;
   SuspendedThread& suspended = state_.threads[thread];
   const Request pending_request = suspended.request;
   Context context = suspended.context;
   context.rsp = ((context.rsp - kRedZoneBytes) & -uint64_t{16}) - sizeof(uint64_t);
-  context.rip = state_.step_hook_address;
-  for (std::optional<Word> reply = 0; reply; reply = services_.execute_service(thread)) {
+  context.rip = address;
+  for (std::optional<Word> reply = first_reply; reply; reply = services_.execute_service(thread)) {
     const SegmentResult& segment = state_.sync.machine.run_segment(thread, context, *reply);
     context = segment.context;
-    const bool has_finished = segment.request.header.service == Service::kEndStepHook;
+    const bool has_finished = segment.request.header.service == Service::kEndHook;
     suspended.request = has_finished ? pending_request : segment.request;
     if (has_finished) return true;
   }

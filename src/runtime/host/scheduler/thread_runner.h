@@ -20,12 +20,16 @@ class ThreadRunner {
   // Returns null unless that has taken exactly one segment, which has ended at a visible operation.
   const SegmentResult* get_only_segment() const { return only_segment_; }
 
+  // Runs the guest function at `address` below the stack frames of the suspended `thread`. It is
+  // code of the kernel model, which makes no checked access, so neither the detector nor a policy
+  // sees its segments. Returns false if it has ended the schedule.
+  [[gnu::noinline]] bool run_hook(ThreadId thread, uint64_t address, Word first_reply);
+
  private:
   bool run_segments(ThreadId thread, Word reply);
   [[gnu::noinline]] Word execute_silent_operation(ThreadId thread) {
     return operations_.execute_operation(thread, nullptr);
   }
-  [[gnu::noinline]] bool run_step_hook(ThreadId thread);
   bool suspend_endless_child(ThreadId thread);
   [[gnu::noinline]] const SegmentResult& join_parts(ThreadId thread,
                                                     const SegmentResult& first_part);

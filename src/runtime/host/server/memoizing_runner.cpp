@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "runtime/guest/kernel/faults/crash_image.h"
 #include "runtime/guest/state.h"
 #include "runtime/host/machine/memo/memoizing_machine.h"
+#include "runtime/host/machine/native/crash_image_helper.h"
 #include "runtime/host/machine/native/helpers.h"
 #include "runtime/host/machine/native/signals.h"
 #include "runtime/host/machine/native/timestamp_counter.h"
@@ -29,29 +31,21 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   using ScheduleStatus = runtime_api::ScheduleStatus;
 
  public:
-  MemoizingRunner(const Context& start, uint64_t memory_budget_bytes, const Prefix& first_prefix,
-                  std::span<const uint64_t> watched_addresses)
-      : machine_(native_machine_, counters_, memory_budget_bytes) {
+  MemoizingRunner(const Context& start, uint64_t memory_budget_bytes,
+                  const runtime_api::Session& session, const BatchRequest& first_request)
+      : start_(start),
+        is_recovery_(first_request.initial_state.crash_count != 0),
+        machine_(native_machine_, counters_, memory_budget_bytes) {
     scheduler_.get_detector().enable_memoization();
-    for (uint64_t address : watched_addresses) scheduler_.get_detector().watch_from_start(address);
+    for (uint64_t address : session.watched_addresses)
+      scheduler_.get_detector().watch_from_start(address);
     attach_helpers(scheduler_, discarded_output_);
     intercept_system_calls();
     start_watchdog(memory_budget_bytes);
-    const TimestampCounterTrap trap;  // For the native code before the snapshot.
-    scheduler_.start_main(start);
-    const bool can_continue = force_sequential_steps(scheduler_, first_prefix);
-    if (!can_continue) {
-      obstacle_ = "a program with one thread";
-    } else if (native_machine_.get_snapshot_obstacle() != nullptr) {
-      obstacle_ = native_machine_.get_snapshot_obstacle();
-    } else if (has_unwatched_suspects()) {
-      obstacle_ = kSuspectedFinding;
-    }
-    first_step_ = scheduler_.get_progress().step_count;
-    snapshot_prefix_ = Prefix(first_prefix.begin(),
-                              can_continue ? skip_early_entries(first_prefix) : first_prefix.end());
-    if (obstacle_ == nullptr && snapshot_prefix_.empty()) {
-      initial_state_hash_ = hash_guest_state(scheduler_.get_thread(0).context);
+    if (is_recovery_) {
+      prepare_crash_image_memory();
+    } else {
+      run_native_steps(first_request.prefixes.front(), session.max_snapshot_step);
     }
     scheduler_.get_detector().end_native_watching();
     scheduler_.get_leak_check().find_global_variables();
@@ -64,11 +58,18 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 
   void run_schedule(const Prefix& prefix, const BatchRequest& request,
                     ScheduleResult& result) override {
-    if (const char* obstacle = find_obstacle(prefix)) return request_replay(obstacle, result);
+    if (const char* obstacle = find_obstacle(prefix)) {
+      request_replay(obstacle, result);
+      result.first_fault_step = find_first_fault_step(prefix);
+      return;
+    }
     const PhaseTimer timer(counters_[runtime_api::kTotalTicks]);
     const uint64_t miss_tick_count = machine_.get_miss_tick_count();
-    if (request.trace_detail == runtime_api::TraceDetail::kNone &&
-        run_ahead_.take_result(prefix, result)) {
+    if (is_recovery_) {
+      select_initial_state(request.initial_state);
+      compute_result(prefix, request, result);
+    } else if (request.trace_detail == runtime_api::TraceDetail::kNone &&
+               run_ahead_.take_result(prefix, result)) {
       ++counters_[runtime_api::kRunAheadUseCount];
     } else {
       compute_result(prefix, request, result);
@@ -122,6 +123,42 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     if (addresses.size() <= kMaxEarlyAddressCount) {
       result.missing_watched_addresses = std::move(addresses);
     }
+  }
+
+  // Runs the program up to the snapshot.
+  void run_native_steps(const Prefix& first_prefix, uint32_t max_snapshot_step) {
+    const TimestampCounterTrap trap;
+    scheduler_.start_main(start_);
+    const bool can_continue = force_sequential_steps(scheduler_, first_prefix, max_snapshot_step);
+    if (!can_continue) {
+      obstacle_ = "a program with one thread";
+    } else if (native_machine_.get_snapshot_obstacle() != nullptr) {
+      obstacle_ = native_machine_.get_snapshot_obstacle();
+    } else if (has_unwatched_suspects()) {
+      obstacle_ = kSuspectedFinding;
+    }
+    first_step_ = scheduler_.get_progress().step_count;
+    snapshot_prefix_ = Prefix(first_prefix.begin(),
+                              can_continue ? skip_early_entries(first_prefix) : first_prefix.end());
+    if (obstacle_ == nullptr && snapshot_prefix_.empty() && first_step_ < max_snapshot_step) {
+      initial_state_hash_ = hash_guest_state(scheduler_.get_thread(0).context);
+    }
+  }
+
+  // The checkpoints after the snapshot are those of one state.
+  void select_initial_state(const runtime_api::CrashState& state) {
+    const ContentHash hash = attach_crash_image(state.image);
+    if (std::exchange(image_hash_, hash) != hash) return_to_step(0);
+  }
+
+  // For ScheduleResult::first_fault_step.
+  uint32_t find_first_fault_step(const Prefix& prefix) {
+    const auto entry = std::ranges::find_if(
+        prefix, [](const PrefixEntry& other) { return is_fault_kind(other.choice.get_kind()); });
+    if (entry == prefix.end() || entry->step >= first_step_) return UINT32_MAX;
+    const std::vector<SwitchPointSpan>& spans = scheduler_.get_sequential_spans();
+    const auto span = std::ranges::find_if(spans, is_fault_kind, &SwitchPointSpan::kind);
+    return span != spans.end() ? std::min(span->first_step, entry->step) : entry->step;
   }
 
   // Returns the first entry of `prefix` that follows the snapshot.
@@ -268,6 +305,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     const uint64_t start_ticks = __builtin_ia32_rdtsc();
     const uint32_t first_fused_count = scheduler_.get_progress().fused_step_count;
     result.switch_points.reserve(span_count_ + span_count_ / 8);
+    if (is_recovery_ && checkpoints_.size() == 1) scheduler_.start_main(start_, image_hash_);
     finish_schedule(scheduler_, prefix, request, *this, result);
     if (result.summary.status == ScheduleStatus::kExecuted)
       span_count_ = result.switch_points.size();
@@ -304,6 +342,9 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     scheduler_.resume_after_rollback();
   }
 
+  const Context start_;
+  const bool is_recovery_;
+  ContentHash image_hash_{};  // Of the current request's initial_state.
   UndoLog undo_log_;
   HappensBefore happens_before_{undo_log_};
   runtime_api::Counters counters_{};
@@ -329,10 +370,9 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 }  // namespace
 
 std::unique_ptr<ScheduleRunner> create_memoizing_runner(
-    const Context& start, uint64_t memory_budget_bytes, const Prefix& first_prefix,
-    std::span<const uint64_t> watched_addresses) {
-  return std::make_unique<MemoizingRunner>(start, memory_budget_bytes, first_prefix,
-                                           watched_addresses);
+    const Context& start, uint64_t memory_budget_bytes, const runtime_api::Session& session,
+    const runtime_api::BatchRequest& first_request) {
+  return std::make_unique<MemoizingRunner>(start, memory_budget_bytes, session, first_request);
 }
 
 }  // namespace heddle::runtime

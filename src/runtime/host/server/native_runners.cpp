@@ -8,10 +8,11 @@
 #include <csignal>
 #include <utility>
 
-#include "runtime/guest/kernel/faults/crash_points.h"
+#include "runtime/guest/kernel/faults/crash_image.h"
 #include "runtime/guest/state.h"
 #include "runtime/host/detect/conflict_monitor.h"
 #include "runtime/host/machine/native/breakpoint.h"
+#include "runtime/host/machine/native/crash_image_helper.h"
 #include "runtime/host/machine/native/debug_machine.h"
 #include "runtime/host/machine/native/helpers.h"
 #include "runtime/host/machine/native/signals.h"
@@ -45,13 +46,18 @@ class SingleScheduleRunner : public ScheduleRunner, public StepObserver {
   bool run_first_steps(const Prefix& prefix, const runtime_api::BatchRequest& request,
                        runtime_api::ScheduleResult& result) {
     const bool is_recovery = request.initial_state.crash_count != 0;
-    if (is_recovery) restore_crash_state(request.initial_state);
+    std::optional<ContentHash> image_hash;
+    if (is_recovery) {
+      prepare_crash_image_memory();
+      image_hash = attach_crash_image(request.initial_state.image);
+    }
     attach_helpers(scheduler_, result.output);
     intercept_system_calls();
     scheduler_.get_time_policy().set_control(request.time_control);
-    scheduler_.start_main(start_);
+    scheduler_.start_main(start_, image_hash);
     if (request.tracks_control_plan ||
-        !run_sequential_steps(scheduler_, request.trace_detail, result, prefix))
+        !run_sequential_steps(scheduler_, request.trace_detail, result,
+                              prefix.empty() ? UINT32_MAX : prefix.front().step))
       return false;
     if (prefix.empty() && !is_recovery && request.substitution.text.empty())
       result.initial_state_hash = hash_guest_state(scheduler_.get_thread(0).context);

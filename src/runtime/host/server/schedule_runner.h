@@ -27,10 +27,11 @@ class ScheduleRunner {
 
 // `start` is the context in which the program starts.
 std::unique_ptr<ScheduleRunner> create_replay_runner(const Context& start);
-// The snapshot includes the deviations of `first_prefix` before the first thread creation.
+// If `first_request` has an initial_state, so must all requests, and the snapshot precedes the
+// program's start. Otherwise it includes the deviations that the first prefix has before it.
 std::unique_ptr<ScheduleRunner> create_memoizing_runner(
-    const Context& start, uint64_t memory_budget_bytes, const Prefix& first_prefix,
-    std::span<const uint64_t> watched_addresses);
+    const Context& start, uint64_t memory_budget_bytes, const runtime_api::Session& session,
+    const runtime_api::BatchRequest& first_request);
 std::unique_ptr<ScheduleRunner> create_monitoring_replay_runner(const Context& start);
 // These two run one schedule only, in this process.
 std::unique_ptr<ScheduleRunner> create_native_runner(const Context& start);

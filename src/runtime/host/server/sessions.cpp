@@ -76,7 +76,7 @@ class SessionServer {
         if (runner_) runner_->end_session();
         return;
       }
-      if (!runner_) runner_ = create_runner(session, request.prefixes.front());
+      if (!runner_) runner_ = create_runner(session, request);
       run_batch(request, response);
       if (!runtime_api::send_message(kControlDescriptor, response)) exit_process(0);
     }
@@ -103,13 +103,13 @@ class SessionServer {
  private:
   static constexpr int kSessionEndExitCode = 123;
 
-  std::unique_ptr<ScheduleRunner> create_runner(const runtime_api::Session& session,
-                                                const Prefix& first_prefix) const {
+  std::unique_ptr<ScheduleRunner> create_runner(
+      const runtime_api::Session& session, const runtime_api::BatchRequest& first_request) const {
     const runtime_api::Mode mode = configuration_.mode;
     if (runtime_api::is_memoizing_mode(mode)) {
       ignores_measured_division_costs = configuration_.ignores_measured_costs;
-      return create_memoizing_runner(start_, configuration_.memory_budget_bytes, first_prefix,
-                                     session.watched_addresses);
+      return create_memoizing_runner(start_, configuration_.memory_budget_bytes, session,
+                                     first_request);
     }
     if (mode == runtime_api::Mode::kMonitorReplay) return create_monitoring_replay_runner(start_);
     return mode == runtime_api::Mode::kDebug ? create_debug_runner(start_)

@@ -33,7 +33,6 @@ using runtime_api::kControlDescriptor;
 
 constexpr uint64_t kHostStackSize = 8 * kMebibyte;
 
-char** initial_arguments = nullptr;
 char** initial_environment = nullptr;
 
 bool is_controlled_by_executor() {
@@ -101,7 +100,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
   install_operand_checks();
   if (guest_configuration.failure_formats != 0) read_framework_symbols();
   save_start_image();
-  serve_sessions(configuration, start, initial_arguments);
+  serve_sessions(configuration, start, guest_process.start.arguments);
 }
 
 bool can_query_used_state() {
@@ -137,10 +136,11 @@ extern "C" decltype(&run_host) heddle_prepare_callbacks() {
 
 [[gnu::ifunc("heddle_prepare_callbacks")]] void enter_host();
 
-[[gnu::constructor(101)]] void start_runtime(int /*argument_count*/, char** arguments,
+[[gnu::constructor(101)]] void start_runtime(int argument_count, char** arguments,
                                              char** environment) {
   resolve_libc_functions();
-  initial_arguments = arguments;
+  // A snapshot that precedes __libc_start_main needs these for the roots of the leak check.
+  guest_process.start = {.argument_count = argument_count, .arguments = arguments};
   initial_environment = environment;
   heddle_start_host(enter_host, to_address(reserve_host_memory(kHostStackSize)) + kHostStackSize);
 }

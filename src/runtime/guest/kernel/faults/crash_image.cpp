@@ -1,7 +1,8 @@
 #include "runtime/guest/kernel/faults/crash_image.h"
 
-#include <vector>
+#include <climits>
 
+#include "runtime/abi/transitions.h"
 #include "runtime/guest/kernel/files/initial_files.h"
 #include "runtime/guest/kernel/files/stored_file.h"
 
@@ -9,6 +10,16 @@ namespace heddle::runtime {
 namespace {
 
 constexpr uint64_t kMaxImageBytes = 128 * kMebibyte;
+// Small files get equal parts of the memory, so that the size of one does not move the others, and
+// the segments that read those stay valid.
+constexpr uint64_t kRestoredFileAlignment = 256 * 1024;
+
+struct alignas(kPageSize) RestoredState {
+  AddressRange free_memory;
+  uint32_t crash_count;
+};
+
+constinit RestoredState restored_state{};
 
 enum class NodeType : uint8_t {
   kRemoved,
@@ -19,7 +30,9 @@ enum class NodeType : uint8_t {
 
 class ImageWriter {
  public:
-  explicit ImageWriter(const LostChanges* lost) : lost_(lost) {}
+  explicit ImageWriter(const LostChanges* lost) : lost_(lost) {
+    write_number(restored_state.crash_count + 1);
+  }
 
   std::string_view get_bytes() const { return {begin_, size_}; }
 
@@ -33,16 +46,19 @@ class ImageWriter {
       if (bytes == nullptr || is_zero_page(bytes)) continue;
       uint64_t size = std::min(kPageSize, content.size - offset);
       while (bytes[size - 1] == 0) --size;
-      write_text({reinterpret_cast<const char*>(bytes), size});
+      write_number(size);
       write_number(offset);
+      write_bytes(bytes, size);
     }
     write_text({});
   }
 
   void write_entries(const Inode& directory) {
     if (lost_ == nullptr || directory.storage != Storage::kMemory) {
+      // The names that a new directory once had would only tell equal states apart.
+      const bool is_initial = to_address(&directory) < file_system.initial_inodes_end;
       directory.visit_entries([&](const DirectoryEntry& entry) {
-        if (entry.inode != nullptr && !entry.inode->is_changed) return;
+        if (entry.inode != nullptr ? !entry.inode->is_changed : !is_initial) return;
         write_text(entry.name);
         write_node(entry.inode);
       });
@@ -51,13 +67,19 @@ class ImageWriter {
   }
 
  private:
-  void write_bytes(const void* bytes, uint64_t size) {
+  char* append_space(uint64_t size) {
     if (size_ + size > kMaxImageBytes) {
       refuse_feature("a crash or a power loss after changes to more than 128 MiB of files");
     }
-    copy_bytes(begin_ + std::exchange(size_, size_ + size), bytes, size);
+    return begin_ + std::exchange(size_, size_ + size);
   }
-  void write_number(uint64_t number) { write_bytes(&number, sizeof number); }
+  void write_bytes(const void* bytes, uint64_t size) {
+    if (size != 0) copy_bytes(append_space(size), bytes, size);
+  }
+  // Translated code takes far longer for a call of copy_bytes than for a store.
+  void write_number(uint64_t number) {
+    __builtin_memcpy(append_space(sizeof number), &number, sizeof number);
+  }
   void write_type(NodeType type) { write_number(static_cast<uint64_t>(type)); }
   void write_text(std::string_view text) {
     write_number(text.size());
@@ -92,19 +114,25 @@ class ImageWriter {
 // The image comes from the same runtime and the same initial files, so it is not validated.
 class ImageReader {
  public:
-  explicit ImageReader(std::string_view image) : position_(image.data()) {}
+  uint64_t read_number() {
+    uint64_t number = 0;
+    read_bytes(&number, sizeof number);
+    return number;
+  }
 
   void read_content(FileContent& content) {
     const uint64_t size = read_number();
-    if (size != 0) content.set_input({allocate_input_memory(size), size}, false);
-    for (std::string_view bytes; !(bytes = read_text()).empty();) {
-      copy_bytes(content.find_extent(read_number(), 1).bytes, bytes.data(), bytes.size());
-    }
+    uint8_t* bytes = allocate_content(size);
+    if (size != 0) content.set_input({bytes, size}, false);
+    while (const uint64_t byte_count = read_number()) read_bytes(bytes + read_number(), byte_count);
   }
 
   void read_entries(Inode& directory) {
     directory.is_changed = true;
-    for (std::string_view name; !(name = read_text()).empty();) {
+    std::array<char, NAME_MAX + 1> buffer;
+    while (const uint64_t size = read_number()) {
+      read_bytes(buffer.data(), size);
+      const std::string_view name(buffer.data(), size);
       Inode* child = read_node(directory);
       // A later entry may refer to the replaced file.
       if (Inode* replaced = directory.get_entry(name).inode) ++replaced->open_count;
@@ -113,14 +141,17 @@ class ImageReader {
   }
 
  private:
-  uint64_t read_number() {
-    uint64_t number = 0;
-    copy_bytes(&number, std::exchange(position_, position_ + sizeof number), sizeof number);
-    return number;
+  static uint8_t* allocate_content(uint64_t size) {
+    AddressRange& memory = restored_state.free_memory;
+    const uint64_t stride = align_up(size + 1, kRestoredFileAlignment);
+    if (stride > memory.size()) {
+      refuse_feature("a crash or a power loss that leaves changed files of about 1 TiB or more");
+    }
+    return to_pointer(std::exchange(memory.begin, memory.begin + stride));
   }
-  std::string_view read_text() {
-    const uint64_t size = read_number();
-    return {std::exchange(position_, position_ + size), size};
+
+  void read_bytes(void* destination, uint64_t size) {
+    heddle_read_crash_image(destination, std::exchange(offset_, offset_ + size), size);
   }
 
   Inode* read_node(const Inode& directory) {
@@ -128,8 +159,8 @@ class ImageReader {
     if (type == NodeType::kRemoved) return nullptr;
     if (type == NodeType::kRepeated) return new_inodes_[read_number() - 1];
     const bool is_new = type == NodeType::kNew;
-    Inode* inode =
-        is_new ? new_inodes_.emplace_back(create_inode(0)) : to_pointer<Inode>(read_number());
+    Inode* inode = is_new ? create_inode(0) : to_pointer<Inode>(read_number());
+    if (is_new) new_inodes_[new_inode_count_++] = inode;
     inode->mode = read_number();
     inode->is_changed = true;
     if (is_new) {
@@ -139,15 +170,20 @@ class ImageReader {
     if (inode->is_directory()) {
       read_entries(*inode);
     } else if (is_new && inode->is_link()) {
-      inode->text = duplicate_text(read_text());
+      const uint64_t size = read_number();
+      auto* target = static_cast<char*>(allocate_memory(size + 1));
+      read_bytes(target, size);
+      inode->text = {target, size};
     } else if (is_new) {
       read_content(inode->content);
     }
     return inode;
   }
 
-  const char* position_;
-  std::vector<Inode*> new_inodes_;
+  uint64_t offset_ = 0;
+  // An inode takes more bytes of the image than its pointer does.
+  Inode** new_inodes_ = reinterpret_cast<Inode**>(allocate_content(kMaxImageBytes));
+  uint64_t new_inode_count_ = 0;
 };
 
 }  // namespace
@@ -159,8 +195,15 @@ std::string_view write_crash_image(const FileContent& output, const LostChanges*
   return writer.get_bytes();
 }
 
-void restore_crash_image(std::string_view image, FileContent& output) {
-  ImageReader reader(image);
+void prepare_crash_image_memory() {
+  restored_state.free_memory = allocate_remaining_input_memory();
+}
+
+uint32_t get_crash_count() { return restored_state.crash_count; }
+
+void restore_crash_image(FileContent& output) {
+  ImageReader reader;
+  restored_state.crash_count = reader.read_number();
   Inode* input = create_inode(S_IFREG | 0400);
   input->storage = Storage::kSystem;
   reader.read_content(input->content);

@@ -5,10 +5,10 @@
 // Equal files give equal bytes, whichever threads have written them, so the executor can reuse a
 // recovery run. Numbers have 64 bits, in native order:
 //
-//   image    content (the output), entries (of the root)
+//   image    the crash count, content (the output), entries (of the root)
 //   entries  (text (the name), node)..., the empty text
 //   node     a NodeType, and the fields that it names
-//   content  size, (text (bytes of one page), offset)..., the empty text
+//   content  size, (byte count, offset, bytes of one page)..., the empty text
 //   text     size, bytes
 #pragma once
 
@@ -21,8 +21,14 @@ namespace heddle::runtime {
 // `lost` is null for a crash. The process must then end.
 std::string_view write_crash_image(const FileContent& output, const LostChanges* lost);
 
-// For the host, before the program starts. Applies `image` to the initial files, and makes its
-// output the standard input and the start of `output`.
-void restore_crash_image(std::string_view image, FileContent& output);
+// For the host, once in each process that restores images. Maps the memory for their files.
+void prepare_crash_image_memory();
+
+// Applies the image of heddle_read_crash_image to the initial files, and makes its output the
+// standard input and the start of `output`.
+void restore_crash_image(FileContent& output);
+
+// The crashes and power losses before this start.
+uint32_t get_crash_count();
 
 }  // namespace heddle::runtime

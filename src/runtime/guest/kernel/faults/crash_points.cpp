@@ -9,7 +9,7 @@
 #include "runtime/guest/kernel/descriptors/open_file.h"
 #include "runtime/guest/kernel/faults/crash_image.h"
 #include "runtime/guest/kernel/processes/processes.h"
-#include "runtime_api/faults.h"
+#include "runtime/host/support/content_hash.h"
 
 namespace heddle::runtime {
 namespace {
@@ -60,8 +60,9 @@ void save_buffered_output(ProcessId process) {
     if (!get_kernel_process(process).has_ended()) save_buffered_output(process);
   }
   const std::string_view image = write_crash_image(saved_output.content, lost);
-  end_schedule(Service::kEndByFault, image.data(), image.size(),
-               guest_configuration.crash_count + 1);
+  end_schedule(Service::kEndByFault, image.data(),
+               std::bit_cast<Word>(hash_content(image.data(), image.size())),
+               Word{get_crash_count() + 1} << 64 | image.size());
 }
 
 // Returns unless the schedule takes one. `append_position` completes a phrase that says when.
@@ -84,7 +85,7 @@ void offer_crashes(uint64_t change_id, auto append_position) {
 
 [[noreturn]] void run_step_hook() {
   offer_crash_after_stores();
-  end_schedule(Service::kEndStepHook, nullptr);
+  end_schedule(Service::kEndHook, nullptr);
 }
 
 }  // namespace
@@ -139,9 +140,9 @@ void save_standard_output(std::string_view text) {
   append_output(text);
 }
 
-void restore_crash_state(const runtime_api::CrashState& state) {
-  guest_configuration.crash_count = state.crash_count;
-  restore_crash_image(state.image, saved_output.content);
+void restore_crash_state() {
+  restore_crash_image(saved_output.content);
+  end_schedule(Service::kEndHook, nullptr);
 }
 
 }  // namespace heddle::runtime

@@ -5,10 +5,6 @@
 
 #include "runtime/guest/kernel/faults/fault_policy.h"
 
-namespace heddle::runtime_api {
-struct CrashState;
-}
-
 namespace heddle::runtime {
 
 // These three require has_crash_faults.
@@ -35,7 +31,8 @@ void synchronize_all_inodes();
 // Keeps the standard output for the recovery run. Requires has_crash_faults.
 void save_standard_output(std::string_view text);
 
-// For the host, before a recovery run starts.
-void restore_crash_state(const runtime_api::CrashState& state);
+// The host calls this as guest code before a recovery run starts, with the image's hash as the
+// reply. So a memoizing process can cache and undo it like any other segment.
+[[noreturn]] void restore_crash_state();
 
 }  // namespace heddle::runtime

@@ -315,6 +315,11 @@ void create_initial_files(const runtime_api::InputTree& inputs) {
 
 uint8_t* allocate_input_memory(uint64_t size) { return map_input_memory(size, -1); }
 
+AddressRange allocate_remaining_input_memory() {
+  return {to_address(allocate_input_memory(kInputFileMemory.end - next_input_address)),
+          kInputFileMemory.end};
+}
+
 bool is_unscheduled_path(const char* path) {
   return is_user_address(path) && *path == '/' && has_unscheduled_prefix(path);
 }

@@ -4,6 +4,8 @@
 
 #include <cstdint>
 
+#include "runtime/abi/address_space.h"
+
 namespace heddle::runtime_api {
 struct InputTree;
 }
@@ -16,6 +18,8 @@ void create_initial_files(const runtime_api::InputTree& inputs);
 
 // For the host. Returns `size` zeroed bytes for FileContent::set_input.
 uint8_t* allocate_input_memory(uint64_t size);
+// As above, for all the addresses that are left.
+AddressRange allocate_remaining_input_memory();
 
 // Whether `path` names a constant system file or a random device. Calls on those are not steps,
 // because libc makes them on its own.

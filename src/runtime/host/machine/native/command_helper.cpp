@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "runtime/abi/command_message.h"
 #include "runtime/host/machine/native/helpers.h"
@@ -15,11 +14,6 @@ namespace {
 
 using runtime_api::kCommandDescriptor;
 
-// With exclusive marks, these would stand for the accesses of monitored code.
-void mark_helper_access(uint64_t address, uint64_t size, uint8_t marks) {
-  if (monitor_marking != MonitorMarking::kExclusive) mark_guest_range(address, size, marks);
-}
-
 CommandMessage& load_message_header(CommandMessage* message) {
   mark_helper_access(to_address(message), sizeof *message, kTouched | kInput);
   return *message;
@@ -29,11 +23,6 @@ std::string load_message_bytes(CommandMessage* message) {
   const uint64_t size = load_message_header(message).size;
   mark_helper_access(to_address(message->get_bytes()), size, kTouched | kInput);
   return {message->get_bytes(), size};
-}
-
-void store_guest_bytes(void* destination, const void* source, size_t size) {
-  mark_helper_access(to_address(destination), size, kTouched | kWritten);
-  std::memcpy(destination, source, size);
 }
 
 runtime_api::CommandReply send_command_query(const runtime_api::CommandQuery& query) {

@@ -87,6 +87,16 @@ bool mark_guest_range(uint64_t address, uint64_t size, uint8_t marks) {
   return mark_range({address, address + size}, marks);
 }
 
+// With exclusive marks, these would stand for the accesses of monitored code.
+void mark_helper_access(uint64_t address, uint64_t size, uint8_t marks) {
+  if (monitor_marking != MonitorMarking::kExclusive) mark_guest_range(address, size, marks);
+}
+
+void store_guest_bytes(void* destination, const void* source, size_t size) {
+  mark_helper_access(to_address(destination), size, kTouched | kWritten);
+  std::memcpy(destination, source, size);
+}
+
 void track_any_range(AddressRange range, uint8_t marks, AccessKind kind, uint64_t function) {
   if (monitor_marking == MonitorMarking::kExclusive) marks &= ~(kTouched | kInput | kWritten);
   if (mark_guest_range(range.begin, range.size(), marks)) {

@@ -20,6 +20,10 @@ Scheduler& get_attached_scheduler();
 // Returns whether the range may include a watched page.
 bool mark_guest_range(uint64_t address, uint64_t size, uint8_t marks);
 
+// These two are for a helper's own inputs and results, which the race detector does not check.
+void mark_helper_access(uint64_t address, uint64_t size, uint8_t marks);
+void store_guest_bytes(void* destination, const void* source, size_t size);
+
 // As mark_guest_range, and reports the access if it is watched. Unless it is 0, `function` is the
 // address of the exported function that has jumped to the helper, and becomes the innermost frame.
 void track_any_range(AddressRange range, uint8_t marks, AccessKind kind, uint64_t function);
