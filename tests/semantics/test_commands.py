@@ -242,3 +242,14 @@ def test_schedules_with_commands_are_memoized(client, tmp_path):
     assert (program["status"], program["bugs"]) == ("complete", [])
     assert program["schedule_count"] > 100
     assert program["statistics"]["fallback_reasons"] == []
+
+
+@pytest.mark.usefixtures("unconditional_memoization")
+def test_background_command_does_not_depend_on_the_pages_of_its_thread(client, tmp_path):
+    """Some schedules query the executor before any code has read the new thread's descriptor."""
+    binary = compile_program("correct/commands/sleeping_commands.c")
+    entry = {"command": [binary], "faults": ["crash"], "recovery_arguments": ["recover"]}
+    suite = write_suite(tmp_path / "suite.toml", [entry | {"max_switches": 2}])
+    program = client.explore_suite(suite, ["--jobs", 1]).get_program()
+    assert (program["status"], program["divergences"]) == ("complete", [])
+    assert program["statistics"]["fallback_reasons"] == []

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "runtime/abi/command_message.h"
+#include "runtime/guest/state.h"
 #include "runtime/host/machine/native/helpers.h"
 #include "runtime/host/support/content_hash.h"
 #include "runtime_api/wire.h"
@@ -25,12 +26,16 @@ std::string load_message_bytes(CommandMessage* message) {
   return {message->get_bytes(), size};
 }
 
+// libc's send and recv use the thread descriptor. The segment has not marked that of the running
+// thread, so a memoizing process may not have loaded its bytes.
 runtime_api::CommandReply send_command_query(const runtime_api::CommandQuery& query) {
+  asm volatile("wrfsbase %0" : : "r"(guest_configuration.main_thread) : "memory");
   runtime_api::CommandReply reply;
   if (!runtime_api::send_message(kCommandDescriptor, query) ||
       !runtime_api::receive_message(kCommandDescriptor, reply) || reply.hash != query.hash) {
     exit_with_error("the executor did not answer the query for a command");
   }
+  asm volatile("wrfsbase %0" : : "r"(get_control_block().thread_pointer) : "memory");
   return reply;
 }
 
