@@ -5,6 +5,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 
 ## The night and its benchmarks
 
+- [The system at full size](full-size.md)
 - [Where the time goes: the night at a1b3f8c](night-a1b3f8c.md)
 - [Where the time goes: the night at e407710](night-e407710.md)
 - [A night on 1,000 machines, at 021bbac](night-021bbac.md)
@@ -59,9 +60,12 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Comparing the executors at scale](executor-exactness.md)
 - [Four injected defects that the tests missed](missed-defects.md)
 - [The axiomatic checker against herd7](herd7-comparison.md)
+- [The arguments for exactness, case by case](exactness-arguments.md)
+- [An inventory of the state that a schedule can read](executor-state.md)
 
 ## Semantics and detectors
 
+- [The thresholds and corner cases of rules version 6](rules-version-6.md)
 - [Weak memory and the Choice type](weak-memory.md)
 - [Several deviations in one step, and deviations before the first thread](deviation-order.md)
 - [Time in clock order](clock-order.md)

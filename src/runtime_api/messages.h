@@ -129,7 +129,7 @@ struct Session {
   bool has_shared_cache = false;
   // A memoizing process watches these from the program's start; see snapshot_mismatch.h.
   std::vector<uint64_t> watched_addresses;
-  bool has_slow_time = false;  // See "Slow time" in docs/contributors/time-rules.md.
+  bool has_slow_time = false;  // See docs/contributors/scheduling-rules.md.
   // A memoizing process takes its snapshot before this step, unless a thread is created earlier.
   uint32_t max_snapshot_step = UINT32_MAX;
 
