@@ -101,7 +101,8 @@ class GrantPlanner {
       if (handle.get_pass() != pass.pass || handle.lease->is_running()) continue;
       state.record_continuation(handle.worker->get_name(), handle.lease->report);
     }
-    SubtreeSelector selector(*snapshot_.program, pass, collect_plannable_keys(pass, state));
+    SubtreeSelector selector(snapshot_.program->get_partition_keys(), pass,
+                             collect_plannable_keys(pass, state));
     deferred_key_.reset();
     grant_continuations(pass, state, selector);
     grant_whole_ranges(pass, selector);
@@ -146,6 +147,7 @@ class GrantPlanner {
             is_subtree ? FreeRange{get_subtree_range(key)} : find_free_range(pass, key);
         if (!free) continue;
         if (const auto range = selector.take_keys(free->range)) {
+          if (is_subtree) selector.add_head(key.front());
           plan_grant(slot, pass.pass, {*range, free->duration_ms});
         }
       }

@@ -1,10 +1,15 @@
 #include "cluster/coordinator/subtree_selector.h"
 
 #include <algorithm>
-#include <bit>
+#include <utility>
 
 namespace heddle {
 namespace {
+
+// A chain of this length repays its cold start, so longer lookaheads count as equal.
+constexpr uint32_t kMaxLookahead = 128;
+// Any keys that no chain approaches come before a shorter part of a lookahead.
+constexpr uint32_t kMinPreferredLength = 8;
 
 // Until then, the cursor need not name a schedule.
 bool has_entered_subtree(const Lease& lease) { return lease.cursor.size() > 1; }
@@ -33,11 +38,12 @@ std::optional<Prefix> find_current_subtree_end(const Lease& lease) {
   return get_subtree_end_key({lease.cursor.front()});
 }
 
-SubtreeSelector::SubtreeSelector(const ProgramState& program, const PassSnapshot& pass,
-                                 RangeSet free_keys)
-    : partition_keys_(program.get_partition_keys()), free_keys_(std::move(free_keys)) {
+SubtreeSelector::SubtreeSelector(const std::vector<Prefix>& partition_keys,
+                                 const PassSnapshot& pass, RangeSet free_keys)
+    : partition_keys_(partition_keys), free_keys_(std::move(free_keys)) {
   for (const LeaseHandle& handle : pass.running_leases) {
     if (!has_entered_subtree(*handle.lease)) continue;
+    add_head(handle.lease->cursor.front());
     max_step_ = std::max(max_step_, handle.lease->cursor.front().step);
     for (const PrefixEntry& entry : handle.lease->cursor) {
       if (entry.choice.is_deviation()) continue;
@@ -58,31 +64,81 @@ std::optional<KeyRange> SubtreeSelector::take_keys(const KeyRange& range) {
 void SubtreeSelector::add_start_steps(const KeyRange& range) {
   for (KeyRange& free : free_keys_.get_ranges(range)) {
     const uint32_t step = find_most_aligned_step(free);
-    start_steps_.emplace(std::pair(step == 0 ? -1 : std::countr_zero(step), step), std::move(free));
+    start_steps_.emplace(std::pair(step & -step, step), std::move(free));
   }
 }
 
-// Chains start at the multiples of a power of two, which halves when none of those is free.
+void SubtreeSelector::add_head(const PrefixEntry& entry) {
+  if (!entry.choice.is_deviation()) lookaheads_[{entry.choice.get_index(), entry.step}].reset();
+}
+
+void SubtreeSelector::measure_lookaheads() {
+  for (auto& [head, length] : lookaheads_) {
+    if (length) continue;
+    const auto [thread, step] = head;
+    length = 0;
+    while (*length < std::min(step, kMaxLookahead) && is_free({{step - *length - 1, thread}})) {
+      ++*length;
+    }
+  }
+}
+
+bool SubtreeSelector::is_in_lookahead(const PrefixEntry& entry) const {
+  if (entry.choice.is_deviation()) return false;
+  const auto next = lookaheads_.upper_bound({entry.choice.get_index(), entry.step});
+  if (next == lookaheads_.end()) return false;
+  const auto [thread, step] = next->first;
+  return thread == entry.choice.get_index() && step - entry.step <= next->second;
+}
+
+std::optional<KeyRange> SubtreeSelector::find_unapproached_keys(uint32_t step) const {
+  RangeSet keys;
+  for (const KeyRange& range : free_keys_.get_ranges(get_step_range(step))) keys.insert(range);
+  for (uint32_t thread = 0; thread <= max_thread_; ++thread) {
+    if (is_in_lookahead({step, thread})) keys.erase(get_subtree_range({{step, thread}}));
+  }
+  return keys.empty() ? std::nullopt : std::optional(keys.get_ranges().front());
+}
+
+std::optional<KeyRange> SubtreeSelector::take_aligned_start(uint32_t min_alignment,
+                                                            bool has_further_slots) {
+  if (!std::exchange(has_start_steps_, true)) add_start_steps({});
+  while (!start_steps_.empty() && start_steps_.begin()->first.first >= min_alignment) {
+    const uint32_t step = start_steps_.begin()->first.second;
+    std::optional<KeyRange> range = find_unapproached_keys(step);
+    if (!range) {
+      const KeyRange free = start_steps_.extract(start_steps_.begin()).mapped();
+      add_start_steps({free.begin, get_step_range(step).begin});
+      add_start_steps({get_step_range(step).end, free.end});
+      continue;
+    }
+    const PrefixEntry first = range->begin.front();
+    if (has_further_slots && !first.choice.is_deviation() &&
+        first.choice.get_index() < max_thread_) {
+      range->end = std::min(range->end, get_subtree_end_key({first}));
+    }
+    return take_keys(*range);
+  }
+  return std::nullopt;
+}
+
+// Each start is cold, so a new chain should be long, and should not end another one soon. It gets
+// the far half of the longest lookahead, unless a start at a multiple of a higher power of two
+// promises more. Those starts spread the first chains, and find the threads that have none.
 std::optional<KeyRange> SubtreeSelector::take_chain_start(bool has_further_slots) {
   // No running chain will reach the keys before max_step_.
   if (auto range = take_keys({{}, get_step_range(max_step_).begin})) return range;
-  if (start_steps_.empty()) add_start_steps({});
-  while (!start_steps_.empty()) {
-    const auto best = start_steps_.begin();
-    std::vector<KeyRange> ranges = free_keys_.get_ranges(get_step_range(best->first.second));
-    if (ranges.empty()) {
-      add_start_steps(start_steps_.extract(best).mapped());
-      continue;
-    }
-    KeyRange& range = ranges.front();
-    const PrefixEntry first = range.begin.front();
-    if (has_further_slots && !first.choice.is_deviation() &&
-        first.choice.get_index() < max_thread_) {
-      range.end = get_subtree_end_key({first});
-    }
-    return take_keys(range);
-  }
-  return std::nullopt;
+  measure_lookaheads();
+  const auto longest =
+      std::ranges::max_element(lookaheads_, {}, [](const auto& entry) { return entry.second; });
+  const uint32_t length = longest != lookaheads_.end() ? (*longest->second + 1) / 2 : 0;
+  const uint32_t min_alignment = length < kMinPreferredLength ? 0 : length + 1;
+  if (auto range = take_aligned_start(min_alignment, has_further_slots)) return range;
+  if (length == 0) return std::nullopt;
+  const auto [thread, step] = longest->first;
+  const PrefixEntry start{step - (*longest->second -= length) - 1, thread};
+  add_head(start);
+  return take_keys(get_subtree_range({start}));
 }
 
 }  // namespace heddle

@@ -16,18 +16,32 @@ std::optional<Prefix> find_current_subtree_end(const Lease& lease);
 // Hands out the free keys of one pass during one round.
 class SubtreeSelector {
  public:
-  SubtreeSelector(const ProgramState& program, const PassSnapshot& pass, RangeSet free_keys);
+  SubtreeSelector(const std::vector<Prefix>& partition_keys, const PassSnapshot& pass,
+                  RangeSet free_keys);
 
   bool is_free(const Prefix& key) const { return free_keys_.contains(key); }
 
   // Takes the first free keys of `range` that lie in one partition.
   std::optional<KeyRange> take_keys(const KeyRange& range);
 
-  // Takes keys for a new chain, far from the starts of the others. Only workers know which
-  // subtrees exist, so the range may have none, or several unless `has_further_slots`.
+  // Call for each chain that continues with the subtree `entry` in this round.
+  void add_head(const PrefixEntry& entry);
+
+  // Takes keys for a new chain, far from the running ones. Only workers know which subtrees exist,
+  // so the range may have none, or several unless `has_further_slots`.
   std::optional<KeyRange> take_chain_start(bool has_further_slots);
 
  private:
+  // The thread and the step of the subtree that a chain is running.
+  using ChainHead = std::pair<uint32_t, uint32_t>;
+
+  // Computes the missing values of lookaheads_.
+  void measure_lookaheads();
+  bool is_in_lookahead(const PrefixEntry& entry) const;
+  // Returns the first free keys at `step` that are in no lookahead.
+  std::optional<KeyRange> find_unapproached_keys(uint32_t step) const;
+  // Takes keys at a step that is a multiple of `min_alignment` or a higher power of two.
+  std::optional<KeyRange> take_aligned_start(uint32_t min_alignment, bool has_further_slots);
   // Adds the best step of each free range within `range` to start_steps_.
   void add_start_steps(const KeyRange& range);
 
@@ -36,8 +50,11 @@ class SubtreeSelector {
   // The highest values in the cursors of the running leases.
   uint32_t max_step_ = 0;
   uint32_t max_thread_ = 0;
-  // The number of trailing zero bits and the step of each candidate, with its free range.
-  std::multimap<std::pair<int, uint32_t>, KeyRange, std::greater<>> start_steps_;
+  // The lookahead of a chain is the free subtrees that it would run next. This has their number.
+  std::map<ChainHead, std::optional<uint32_t>> lookaheads_;
+  // The alignment and the step of each candidate, with its free range.
+  std::multimap<std::pair<uint32_t, uint32_t>, KeyRange, std::greater<>> start_steps_;
+  bool has_start_steps_ = false;
 };
 
 }  // namespace heddle
