@@ -109,8 +109,11 @@ class SlotPlacer {
       const std::vector<double>& known = known_weights[program.run_index];
       const double median = known.empty() ? 0 : known[(known.size() - 1) / 2];
       Share& share = program_shares_[index];
-      share.weight = std::max(1.0, std::min(program.remaining_core_ms.value_or(median),
-                                            kTuning.placement.max_weight_ratio * median));
+      const double remaining_ms = program.remaining_core_ms.value_or(median);
+      const bool is_trusted = remaining_ms <= kTuning.placement.max_trusted_extrapolation *
+                                                  static_cast<double>(program.service_core_ms);
+      const double max_weight = is_trusted ? INFINITY : kTuning.placement.max_weight_ratio * median;
+      share.weight = std::max(1.0, std::min(remaining_ms, max_weight));
       share.service_ms = static_cast<double>(program.service_core_ms);
       run_shares_[program.run_index].service_ms +=
           share.service_ms / runs_[program.run_index].priority;

@@ -100,8 +100,11 @@ struct SchedulingTuning {
   } estimates;
 
   struct Placement {
-    // A large program weighs at most this many times the median program of its run.
+    // A large program weighs at most this many times the median program of its run, until its
+    // remaining work is at most max_trusted_extrapolation times the work that it has done. With the
+    // cap alone, most slots would reach the largest program late, and run only short chains.
     double max_weight_ratio = 4;
+    double max_trusted_extrapolation = 50;
     // A busy slot moves within a run only if the load per slot differs by this factor, and the
     // receiving program has this much work left per slot.
     double imbalance_ratio = 2;

@@ -94,6 +94,21 @@ TEST(SchedulingTest, AFreeSlotPrefersALongProgramToANearlyFinishedOne) {
   EXPECT_EQ(problem.slots[0].program_index, 1);
 }
 
+TEST(SchedulingTest, OnlyAFarExtrapolationOfAProgramsWorkIsCapped) {
+  const auto count_slots_of_large_program = [](int64_t service_core_ms) {
+    PlacementProblem problem{
+        .runs = {{}},
+        .programs = {{.demand = 99, .remaining_core_ms = 18e6, .service_core_ms = service_core_ms},
+                     {.demand = 99, .remaining_core_ms = 1e6},
+                     {.demand = 99, .remaining_core_ms = 1e6}}};
+    problem.slots.resize(60);
+    place_slots(problem, /*allow_preemption=*/false);
+    return std::ranges::count(problem.slots, size_t{0}, &PlacementSlot::program_index);
+  };
+  EXPECT_EQ(count_slots_of_large_program(100'000), 40);
+  EXPECT_EQ(count_slots_of_large_program(1'000'000), 54);
+}
+
 TEST(SchedulingTest, EveryCoordinatorLearnsAtOnceThatARangeCanBeSplit) {
   SimulatedCluster cluster({.worker_count = 8});
   cluster.crash_node("coordinator-1");
