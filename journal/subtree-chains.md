@@ -46,6 +46,32 @@ one and with two coordinators:
 | 4 workers of 1 slot | 35%, 36% | 35%, 35% |
 | 1 worker of 4 slots | 43%, 42% | 38%, 38% |
 
+## Longer chains
+
+Once [the cache keeps the costly segments](eviction-by-cost.md), a chain's first subtree costs 1.3 times as much as its later ones in `lease_table_1`, about twice in `_2` and `_3`, and over three times in `_4`. With 480 workers,
+the number of chains therefore matters. `experiments/eviction/model_chains.py` is a **model** of a night with those costs. It gives these core-hours for `lease_table_1` to `_4` and `log_append_1` together, for two seeds:
+
+| Start of a new chain | A program's weight is capped at 4 medians | The cap ends once the estimate is trusted |
+|---|---|---|
+| The most aligned free step, as before | 75.6, 74.3 | 72.3, 73.0 |
+| The same, but the lowest of equal ones | 74.2, 72.9 | 71.4, 71.5 |
+| The middle of the longest run of free subtrees of one thread | 70.9, 70.7 | 68.4, 69.2 |
+
+- The most aligned step was often just ahead of a running chain, which then needed a cold start too.
+- The coordinator does not know which subtrees exist, so the last row would spend a grant on each missing one. It therefore bisects only the free subtrees ahead of running chains, and keeps the aligned starts for all other keys.
+- With the cap, all large programs weighed the same, so most slots reached the largest one at the end, when its chains are short. The cap now applies only while the remaining work is over 50 times the work done.
+  Only the model and the real night measure this change.
+
+The real coordinator in the simulated cluster, with 24 workers and a subtree that costs three times as much unless its executor has run the previous one (`experiments/eviction/cluster_probe.patch`). The simulation is deterministic:
+
+| Threads, operations, coordinators | Schedules | Cold share before, after | Simulated seconds before, after |
+|---|---|---|---|
+| 5, 60, 2 | 215,166 | 21.6%, 16.7% | 257, 240 |
+| 8, 24, 1 | 290,011 | 24.9%, 23.2% | 181, 177 |
+| 12, 9, 2 | 309,167 | 33.5%, 28.8% | 172, 163 |
+
+With an executor that forgets its subtree whenever it checks another worker, three other runs took 0.96, 0.97 and 1.03 times as long as before.
+
 ## Failures
 
 - The first version applied to passes of any length. Three simulated tests failed: a cut-off worker stopped after one subtree, a skewed tree
