@@ -1,6 +1,8 @@
 """Paths under /sys and /proc that the model lacks, and inputs with absolute paths."""
 
 import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -46,6 +48,15 @@ def test_root_that_fails_after_an_absent_path_is_blocked(client, tmp_path):
     (group,) = program["blocked"]
     assert program["bugs"] == []
     assert OPTIONAL_PATH in group["cause"] and "assertion failed" in group["cause"]
+
+
+def test_absolute_path_into_a_project_in_tmp_is_blocked_until_it_is_declared(client):
+    with tempfile.TemporaryDirectory(dir="/tmp") as directory:
+        path = Path(directory) / "size"
+        path.write_text("7")
+        program = explore_reader(client, path.parent, path, 7).get_program()
+        assert program["bugs"] == [] and str(path) in program["blocked"][0]["cause"]
+        assert explore_reader(client, path.parent, path, 7, files=[str(path)]).exit_code == 0
 
 
 def test_sample_that_fails_like_the_blocked_root_is_no_bug(client):

@@ -208,7 +208,11 @@ std::vector<std::string> list_undeclared_paths(const ProgramSource& source,
       }
     }
   }
-  add_placeholder_paths(fs::canonical(source.base_directory), paths);
+  const fs::path base_directory = fs::canonical(source.base_directory);
+  add_placeholder_paths(base_directory, paths);
+  // A schedule's /tmp starts empty, so an absolute path into a project there would just be absent.
+  if (base_directory.native().starts_with("/tmp/"))
+    paths.insert("/tmp" / *std::next(base_directory.begin(), 2) / "");
   if (source.inherits_standard_input && is_standard_input_redirected()) {
     paths.emplace(runtime_api::kStandardInputPath);
   }

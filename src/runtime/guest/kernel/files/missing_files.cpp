@@ -103,6 +103,19 @@ void refuse_unless_absent(const Inode& directory, std::string_view path) {
       begin_message("a file outside the sandbox (name it in `files`): ").append_text(path));
 }
 
+void report_absent_project_path(const Inode& directory, std::string_view name,
+                                std::string_view path) {
+  if (directory.may_have_undeclared_entries || (directory.mode & S_ISVTX) == 0 ||
+      directory.find_entry(name) != nullptr ||
+      !std::ranges::binary_search(file_system.undeclared_entries,
+                                  std::pair(directory.get_number(), hash_name(name)), {},
+                                  &UndeclaredEntry::key)) {
+    return;
+  }
+  call_service(Service::kReportPathQuery, nullptr, runtime_api::get_name_mask(name));
+  call_service(Service::kReportAbsentPath, path.data(), path.size());
+}
+
 bool is_undeclared_entry(const Inode& directory, std::string_view name) {
   return find_undeclared_entry(directory, name) != nullptr;
 }

@@ -11,6 +11,11 @@ namespace heddle::runtime {
 // Libraries probe for those, so the record only lists them.
 void refuse_unless_absent(const Inode& directory, std::string_view path);
 
+// The entry `name` of `directory` is missing for `path`. If that is the directory in /tmp that has
+// the program's inputs, the record lists `path`. The program may still create it as its own.
+void report_absent_project_path(const Inode& directory, std::string_view name,
+                                std::string_view path);
+
 // Whether the entry existed at submission, is no input, and was neither created nor removed by the
 // program.
 bool is_undeclared_entry(const Inode& directory, std::string_view name);

@@ -36,6 +36,7 @@ void check_missing_entry(const ResolvedPath& entry, bool is_last, LastComponent 
   const bool may_be_new = is_last && (entry.directory->mode & S_ISVTX) != 0;
   if (entry.directory->is_system_directory && !may_be_new)
     refuse_unless_absent(*entry.directory, walk.path);
+  if (!is_last) report_absent_project_path(*entry.directory, entry.name, walk.path);
   // The other modes are those of calls that create or remove a file, or prepare its removal.
   const bool is_read =
       mode == LastComponent::kFollow ||
