@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "runtime/host/machine/native/page_protections.h"
@@ -34,7 +35,10 @@ BlockHeap& get_dense_heap() {
 
 void* allocate_dense_block(size_t size) { return get_dense_heap().allocate_block(size); }
 
-uint8_t* reserve_growing_memory(uint64_t size) { return reserve_host_memory(size); }
+// No reservation is released, so those of all fixtures in full would exhaust the address space.
+uint8_t* reserve_growing_memory(uint64_t size) {
+  return reserve_host_memory(std::min(size, 4 * kGibibyte));
+}
 uint8_t* reserve_huge_page_memory(uint64_t size) { return reserve_host_memory(size); }
 
 std::vector<AddressRange> list_constant_ranges() { return {}; }
