@@ -92,6 +92,8 @@ TEST(SubtreeSizeMonitorTest, SubtreesInKeyOrderNeedALargerCacheThanThoseOfAChain
   EXPECT_TRUE(explore_subtree({63, 1}));
   EXPECT_FALSE(monitor.is_in_chain());
   EXPECT_FALSE(explore_subtree({62, 1}));
+  EXPECT_TRUE(explore_subtree({62, 2}));
+  EXPECT_FALSE(explore_subtree({8, 3}));  // Another range starts.
 }
 
 TEST_F(RunAheadTest, SubtreesWithTheSameOrdersRunEachOrderOnce) {

@@ -29,11 +29,9 @@ constexpr uint64_t kMaxFailuresPerSuccess = 8;
 void SubtreeSizeMonitor::record_schedule(const Prefix& prefix, uint64_t miss_tick_count) {
   if (prefix.size() >= 2 &&
       !std::ranges::equal(std::span(prefix).first(prefix.size() - 1), parent_)) {
-    if (prefix.size() > 2) {
-      is_in_chain_ = false;
-    } else if (parent_.size() == 1 && parent_[0].step - prefix[0].step <= 1) {
-      is_in_chain_ = parent_[0].choice == prefix[0].choice;
-    }
+    const bool is_same_range =
+        parent_.size() == 1 && parent_[0].step - prefix[0].step <= kMaxPartnerDistance;
+    is_in_chain_ = prefix.size() == 2 && (!is_same_range || parent_[0].choice == prefix[0].choice);
     parent_.assign(prefix.begin(), prefix.end() - 1);
     subtree_start_ticks_ = last_schedule_ticks_;
     // The subtrees that were run ahead have few misses, and must not end the running ahead.

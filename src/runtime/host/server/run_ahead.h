@@ -26,7 +26,7 @@ class SubtreeSizeMonitor {
   // `kept_tick_count` is the cost of the segments that the last eviction has kept, or 0 before it.
   bool exceeds_cache(uint64_t kept_tick_count) const;
   // Whether the subtrees come in a chain, which has the switches to one thread at consecutive
-  // steps. That is assumed until two of them are in key order.
+  // steps. That is assumed for the first subtree of each range.
   bool is_in_chain() const { return is_in_chain_; }
 
  private:
