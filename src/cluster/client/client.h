@@ -84,8 +84,9 @@ class Client {
   // than options.timeout_ms. Yields the live status if the run has been resumed since.
   void wait_for_cancelled_run(const std::string& run_id, Callback<RunReport> on_report);
 
-  // Streams `heddle schedules` or `heddle unexplored` for the program request.program_name. The
-  // client sets request.program_index and request.chunk_set_id.
+  // Streams `heddle schedules` or `heddle unexplored` for the program request.program_name. A JSON
+  // line names its program, so a JSON listing without a name has all programs, as of one moment.
+  // The client sets request.program_index and request.chunk_set_id.
   void stream_listing(const std::string& run_id, ListingRequest request, Callback<> on_done);
 
   // Both succeed once the change is durable; wait_for_run yields the resulting report. Cancelling

@@ -200,17 +200,32 @@ class ResultQuery : public std::enable_shared_from_this<ResultQuery> {
   }
 
   void stream_listing(RunVerifier& verifier) {
-    const Result<> resolved = capture_result([this] {
-      const RunInfo& run = report_->run;
-      listing_.program_index = find_program_index(run, listing_.program_name);
-      listing_.program_name = run.programs[listing_.program_index].name;
-      if (run.is_sealed()) {
-        listing_.chunk_set_id = report_->result.chunk_set_ids.at(listing_.program_index);
-      }
+    const RunInfo& run = report_->run;
+    if (listing_.is_json && listing_.program_name.empty())
+      return stream_programs(verifier, 0, run.programs.size());
+    auto index =
+        capture_result<uint32_t>([&] { return find_program_index(run, listing_.program_name); });
+    if (!index.is_ok()) return finish_query(index.get_error());
+    stream_programs(verifier, index.get_value(), index.get_value() + 1);
+  }
+
+  void stream_programs(RunVerifier& verifier, uint32_t index, uint32_t end_index) {
+    if (index == end_index || *is_listing_closed_) return finish_query(std::move(*report_));
+    ListingRequest request = listing_;
+    request.program_index = index;
+    request.program_name = report_->run.programs[index].name;
+    request.write_lines = [write_lines = listing_.write_lines,
+                           is_closed = is_listing_closed_](std::string_view lines) {
+      *is_closed = !write_lines(lines);
+      return !*is_closed;
+    };
+    const Result<> resolved = capture_result([&] {
+      if (report_->run.is_sealed()) request.chunk_set_id = report_->result.chunk_set_ids.at(index);
     });
     if (!resolved.is_ok()) return finish_query(resolved.get_error());
-    verifier.stream_listing(listing_, bind_step<std::monostate>([this](std::monostate) {
-                              finish_query(std::move(*report_));
+    verifier.stream_listing(std::move(request),
+                            bind_step<std::monostate>([=, this, &verifier](std::monostate) {
+                              stream_programs(verifier, index + 1, end_index);
                             }));
   }
 
@@ -218,7 +233,9 @@ class ResultQuery : public std::enable_shared_from_this<ResultQuery> {
   const std::string run_id_;
   const QueryKind kind_;
   const Callback<RunReport> on_report_;
-  ListingRequest listing_;
+  const ListingRequest listing_;
+  // Set off the loop when the consumer ends the listing.
+  const std::shared_ptr<bool> is_listing_closed_ = std::make_shared<bool>();
   const int64_t start_time_ms_ = connection_.scope.get_time_ms();
   std::optional<int64_t> seal_deadline_ms_;
   std::optional<RunReport> report_;

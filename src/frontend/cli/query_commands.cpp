@@ -15,21 +15,12 @@ namespace heddle {
 namespace {
 
 ExitCode print_listing(const Arguments& arguments, ListingKind kind) {
-  Connection connection = open_connection(arguments);
-  ListingRequest request{.kind = kind,
-                         .is_json = arguments.format == "json",
-                         .write_lines = print_output,
-                         .lists_ranges = arguments.lists_ranges};
-  std::vector<ProgramSpec> programs = {{.name = arguments.program_name}};
-  // A JSON line names its program, so one listing can hold several.
-  if (request.is_json && arguments.program_name.empty()) {
-    programs =
-        connection.call_client<RunReport>(&Client::get_status, arguments.run_id).run.programs;
-  }
-  for (const ProgramSpec& program : programs) {
-    request.program_name = program.name;
-    connection.call_client(&Client::stream_listing, arguments.run_id, request);
-  }
+  const ListingRequest request{.kind = kind,
+                               .is_json = arguments.format == "json",
+                               .program_name = arguments.program_name,
+                               .write_lines = print_output,
+                               .lists_ranges = arguments.lists_ranges};
+  open_connection(arguments).call_client(&Client::stream_listing, arguments.run_id, request);
   return ExitCode::kSuccess;
 }
 

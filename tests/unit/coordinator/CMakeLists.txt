@@ -1,6 +1,7 @@
 heddle_add_unit_test(coordinator
   SOURCES catalog_test.cpp failure_test.cpp lifecycle_test.cpp scheduling_test.cpp
           stale_state_test.cpp baseline_test.cpp subtree_order_test.cpp timing_test.cpp
+          listing_test.cpp
   LIBRARIES heddle_simulated_cluster)
 set_target_properties(coordinator_test PROPERTIES UNITY_BUILD ON)
 
