@@ -8,6 +8,7 @@ Unlike the fixtures in releases/, the stores are the release's own files, with t
 import argparse
 import filecmp
 import json
+import shutil
 import subprocess
 import sys
 import time
@@ -145,7 +146,12 @@ def list_differences(
     new.run_command("delete", new_id).check_returncode()
     new.control_cluster("down")
     new.control_cluster("up")
-    yield from compare_answers("after a new run")
+    # Afterwards, each node has only what it has copied from its peers.
+    for store_directory in sorted(directory.glob("nodes/storage-[012]/data")):
+        new.control_cluster("down")
+        shutil.rmtree(store_directory)
+        new.control_cluster("up")
+    yield from compare_answers("after a new run and new disks")
     new_export = export_program(new, run_ids[0], directory / "new_export")
     paths = [path.relative_to(old_export) for path in old_export.rglob("*") if path.is_file()]
     if filecmp.cmpfiles(old_export, new_export, paths, shallow=False)[0] != paths:

@@ -16,7 +16,7 @@ from independent.result_checks import describe_event, list_regressions
 REFUSAL_PATTERN = re.compile("belongs to|only an administrator|may not|may write only|revoked")
 UNKNOWN_RUN_PATTERN = re.compile("there is no run|has been deleted|was deleted")
 # The other causes of exit code 2 that the users' commands can have.
-USAGE_ERROR_PATTERN = re.compile("is running|has no result of a worker")
+USAGE_ERROR_PATTERN = re.compile("is (still )?running|has no result of a worker")
 RECOVERY_SECONDS = 30
 
 
