@@ -1,4 +1,4 @@
-"""What a recovery run learns of the earlier standard output."""
+"""What a recovery run gets: the earlier standard output and the files."""
 
 from support.compiler import compile_text
 
@@ -43,3 +43,51 @@ def test_recovery_gets_the_output_of_an_unsynchronized_cout(client):
     options = ["--jobs=1", "--bound=1", "--faults=power_loss", "--recovery-argument=recover"]
     result = client.run_command("run", *options, "--", program, exit_codes=(1,))
     assert "assertion failed: lseek" in result.stdout
+
+
+PREALLOCATED_FILE = """#include <fcntl.h>
+#include <stdio.h>
+#include "test_processes.h"
+int main(int count, char** arguments) {
+  const off_t offset = 1L << 35;
+  const int file = open("data", O_RDWR | O_CREAT, 0600);
+  char bytes[2] = "";
+  if (count > 1 && getchar() != EOF) {
+    assert(lseek(file, 8192, SEEK_DATA) == offset && lseek(file, 0, SEEK_END) == 2 * offset);
+    assert(pread(file, bytes, 2, offset - 1) == 2 && bytes[0] == 0 && bytes[1] == 'x');
+    assert(pwrite(file, "y", 1, 4096) == 1);
+  }
+  if (count > 1) return 0;
+  assert(ftruncate(file, 2 * offset) == 0 && pwrite(file, "x", 1, offset) == 1 && fsync(file) == 0);
+  putchar('x');
+}"""
+
+
+def test_large_holes_outlast_two_power_losses(client):
+    options = ["--jobs=1", "--faults=power_loss", "--recovery-argument=recover"]
+    result = client.run_command("run", *options, "--", compile_text(PREALLOCATED_FILE))
+    assert "no bugs" in result.stdout
+
+
+LARGE_SET_UP = """#include <fcntl.h>
+#include <stdio.h>
+#include "test_processes.h"
+__attribute__((noinline)) void create_files(void) {
+  for (int index = 0; index < 100; ++index) {
+    char name[8];
+    snprintf(name, sizeof name, "%d", index);
+    close(creat(name, 0600));
+  }
+}
+int main(int count, char** arguments) {
+  if (count == 1) create_files();
+  return 0;
+}"""
+
+
+def test_power_loss_after_a_suppressed_set_up_has_all_its_states(client, tmp_path):
+    (tmp_path / "rules").write_text("fault:create_files")
+    options = ["--jobs=1", "--bound=1", "--faults=power_loss", "--recovery-argument=recover"]
+    options += ["--suppressions", tmp_path / "rules"]
+    run = client.explore_program(compile_text(LARGE_SET_UP), options=options)
+    assert run.get_program()["schedule_counts_by_preemptions"] == [1, 101]

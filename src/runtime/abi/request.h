@@ -59,6 +59,7 @@ enum class Service : uint8_t {
   kOfferDeviation,
   // As kOfferDeviation, for a fault. Unless it is 0, `object` is an ID for the step's next change.
   kOfferFault,
+  kIsExemptFromCrash,  // Returns whether a crash with that `object` would not be offered here.
   // `object` is the text of a FaultNote on the last fault, and `value` the ID of a change or 0.
   kDescribeFault,
   kSetStepHook,  // From now on, each step ends with a call of the guest function at `value`.

@@ -29,9 +29,10 @@ class FaultOffers {
   // Empty in a memoizing process, which makes no trace.
   const std::vector<runtime_api::FaultNote>& get_notes() const { return notes_; }
 
- private:
+  // Whether the pending call of `thread` gets no fault.
   bool is_exempt(ThreadId thread, bool is_exit);
 
+ private:
   ScheduleState& state_;
   std::vector<std::optional<bool>> are_stacks_suppressed_;  // By the index of the stack.
   mutable std::map<Word, std::string> images_by_hash_;

@@ -85,6 +85,8 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
     }
     case Service::kOfferFault:
       return faults_.offer_fault(thread);
+    case Service::kIsExemptFromCrash:
+      return faults_.is_exempt(thread, request.object == 0);
     case Service::kDescribeFault:
       faults_.add_note(thread);
       return 0;

@@ -124,7 +124,15 @@ class ImageReader {
     const uint64_t size = read_number();
     uint8_t* bytes = allocate_content(size);
     if (size != 0) content.set_input({bytes, size}, false);
-    while (const uint64_t byte_count = read_number()) read_bytes(bytes + read_number(), byte_count);
+    AddressRange gap{};
+    while (const uint64_t byte_count = read_number()) {
+      gap.end = read_number();
+      read_bytes(bytes + gap.end, byte_count);
+      mark_large_gap(content, gap);
+      gap.begin = gap.end + kPageSize;
+    }
+    mark_large_gap(content, {gap.begin, content.get_page_aligned_size()});
+    content.finish_input();
   }
 
   void read_entries(Inode& directory) {
@@ -141,6 +149,11 @@ class ImageReader {
   }
 
  private:
+  // A further crash would otherwise read all zeros of a preallocated file.
+  static void mark_large_gap(FileContent& content, AddressRange gap) {
+    if (gap.size() >= kMebibyte) content.mark_unwritten_input(gap);
+  }
+
   static uint8_t* allocate_content(uint64_t size) {
     AddressRange& memory = restored_state.free_memory;
     const uint64_t stride = align_up(size + 1, kRestoredFileAlignment);

@@ -65,6 +65,17 @@ void save_buffered_output(ProcessId process) {
                Word{get_crash_count() + 1} << 64 | image.size());
 }
 
+// A set-up under a fault: rule may leave thousands of changes pending, whose states are costly to
+// enumerate. For a few states, asking the host would cost more.
+uint32_t count_offered_states(uint64_t change_id) {
+  constexpr uint32_t kMaxCheapStateCount = 16;
+  if (get_power_loss_state_count() > kMaxCheapStateCount &&
+      call_service(Service::kIsExemptFromCrash, to_pointer(change_id)) != 0) {
+    return 0;
+  }
+  return enumerate_power_loss_states();
+}
+
 // Returns unless the schedule takes one. `append_position` completes a phrase that says when.
 void offer_crashes(uint64_t change_id, auto append_position) {
   const ScheduleSettings& settings = guest_configuration.settings;
@@ -75,7 +86,7 @@ void offer_crashes(uint64_t change_id, auto append_position) {
   }
   if (!settings.has_fault(ChoiceKind::kPowerLoss)) return;
   if (const std::optional<uint32_t> index =
-          offer_fault_indexes(ChoiceKind::kPowerLoss, enumerate_power_loss_states(), change_id)) {
+          offer_fault_indexes(ChoiceKind::kPowerLoss, count_offered_states(change_id), change_id)) {
     describe_fault(append_position(begin_message("the power fails ")));
     const LostChanges& lost = get_power_loss_state(*index);
     apply_power_loss(lost);

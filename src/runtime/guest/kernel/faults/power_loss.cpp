@@ -235,6 +235,8 @@ uint32_t enumerate_power_loss_states() {
   return power_loss_states.size;
 }
 
+uint32_t get_power_loss_state_count() { return power_loss_states.size; }
+
 const LostChanges& get_power_loss_state(uint32_t index) {
   return power_loss_states.elements[index].lost;
 }

@@ -18,6 +18,8 @@ struct LostChanges {
 
 // Finds the distinct states, and returns their number.
 uint32_t enumerate_power_loss_states();
+// The last result of that function.
+uint32_t get_power_loss_state_count();
 // `index` is below the last result of enumerate_power_loss_states.
 const LostChanges& get_power_loss_state(uint32_t index);
 

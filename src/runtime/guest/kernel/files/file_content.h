@@ -22,6 +22,16 @@ class FileContent {
   static uint64_t get_view_stride(uint64_t size) { return align_up(size, kPageSize) + kPageSize; }
 
   void set_input(std::span<uint8_t> bytes, bool has_views);
+  // The input has only zeros in the whole pages `range`. They keep their space, as after fallocate.
+  void mark_unwritten_input(AddressRange range) {
+    holes_.insert(range);
+    reserved_.insert(range);
+  }
+  // Call it after the last mark_unwritten_input, since an unchanged content may be copied.
+  void finish_input() {
+    holes_.freeze_storage();
+    reserved_.freeze_storage();
+  }
   // Returns 0 if the file has no views or has changed.
   uint64_t get_view_address(uint32_t index) const;
   void discard_views() { has_views_ = false; }

@@ -11,6 +11,8 @@ class OffsetSet {
   void erase(AddressRange range) { set_membership(range, false); }
   bool contains(uint64_t offset) const { return count_boundaries(offset + 1) % 2 != 0; }
   uint64_t count_members() const;
+  // Makes the next change allocate new memory, so that copies of the set stay independent.
+  void freeze_storage() { capacity_ = size_; }
 
   // Returns the lowest offset from `offset` up that is a member, or none if `is_member` is false.
   // Returns UINT64_MAX if there is no such offset.
