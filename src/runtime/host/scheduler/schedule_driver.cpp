@@ -8,6 +8,7 @@
 #include "runtime/host/scheduler/guided_sampler.h"
 #include "runtime/host/scheduler/pct_sampler.h"
 #include "runtime/host/support/thread_sets.h"
+#include "runtime_api/result_limit.h"
 
 namespace heddle::runtime {
 namespace {
@@ -373,6 +374,7 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
     summary.status = runtime_api::ScheduleStatus::kDiverged;
     summary.step_count = next_entry->step;
   }
+  runtime_api::refuse_oversized_result(result);
 }
 
 }  // namespace heddle::runtime
