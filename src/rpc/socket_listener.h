@@ -10,7 +10,7 @@
 namespace heddle {
 
 // Accepts stream connections on a thread of its own. It replaces the listener of gRPC 1.51, which
-// stops for good after one failed accept4, such as with EMFILE.
+// stops permanently after one failed accept4, such as with EMFILE.
 //
 // A connection is closed at once if it would take one of the last descriptors that the process may
 // have, so that connections cannot keep a node from opening its files.

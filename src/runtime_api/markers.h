@@ -23,7 +23,6 @@ namespace heddle::instrumentation {
 
 // A marker is a NOP of seven bytes: this prefix and a MarkerKind.
 inline constexpr std::string_view kMarkerPrefix = "\x0f\x1f\x80HDL";
-inline constexpr size_t kMarkerSize = kMarkerPrefix.size() + 1;
 
 enum MarkerKind : uint8_t {
   kHooked = 1,        // The runtime sees the next instruction. The next two flags may be added.

@@ -32,8 +32,8 @@ class DirectoryChange:
     def depends_on(self, earlier):
         directories = {directory for directory, _, _ in self.assignments}
         return any(
-            mine[:2] == other[:2] or (len(directories) == 2 and other[2] in directories)
-            for mine, other in itertools.product(self.assignments, earlier.assignments)
+            own_assignment[:2] == other[:2] or (len(directories) == 2 and other[2] in directories)
+            for own_assignment, other in itertools.product(self.assignments, earlier.assignments)
         )
 
 

@@ -26,7 +26,7 @@ def list_checks(name, command, model, program):
     """Checks that a stall is not free, that a long one is named, and that none is missed."""
     short, unlimited = model.outcomes_with_short_stalls, model.all_outcomes
     # A deadlock or a hang is a bug after any stall.
-    stuck = {outcome for outcome in unlimited if outcome.finding_kinds}
+    with_findings = {outcome for outcome in unlimited if outcome.finding_kinds}
     after_long_stall = {outcome._replace(names_long_stall=True) for outcome in unlimited}
     after_long_stall.add(TIMING_ASSUMPTION)
     variants = {
@@ -34,8 +34,8 @@ def list_checks(name, command, model, program):
         # Only a failed check is a timing assumption, so the outcome with exit code 0 is allowed.
         "default": (
             {},
-            short | stuck | after_long_stall | set(map(Outcome, program.value_table[:1])),
-            short | stuck,
+            short | with_findings | after_long_stall | set(map(Outcome, program.value_table[:1])),
+            short | with_findings,
         ),
         "unlimited": ({"max_stall": "unlimited"}, unlimited, unlimited),
     }

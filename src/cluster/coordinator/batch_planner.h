@@ -16,7 +16,6 @@ class BatchPlanner {
   BatchPlanner(const RunInfo& run, std::vector<ProgramState>& programs, ProgramQueue& queue);
 
   const v1::AssignCommand& get_assignment() const { return assignment_; }
-  double get_mean_item_ms() const { return mean_item_ms_; }
 
   // Holds the programs of `live_batches` in the queue, and releases those of all earlier ones.
   void update_batches(const BatchReportMap& live_batches);

@@ -89,7 +89,7 @@ class Coordinator::Service {
       run->update_info(info);
     }
     storage_manager_.update_placement();
-    run_service_.answer_finished_queries();
+    run_service_.respond_to_finished_queries();
     scheduler_.request_round();
   }
 

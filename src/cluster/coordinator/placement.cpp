@@ -50,8 +50,8 @@ class SlotPlacer {
       for (PlacementSlot& slot : slots_) {
         if (slot.is_warm != is_warm || !is_available(slot)) continue;
         const auto target = find_most_loaded_program(
-            [&](size_t index) { return has_deficit(index) && !is_excluded(slot, index); });
-        if (!target || is_needed_soon(slot, *target)) continue;
+            [&](size_t index) { return has_unmet_demand(index) && !is_excluded(slot, index); });
+        if (!target || should_stay_on_program(slot, *target)) continue;
         move_slot(slot, prefer_primary_program(slot, *target));
       }
     }
@@ -83,8 +83,10 @@ class SlotPlacer {
     double slot_count = 0;
     double service_ms = 0;
 
-    // Lower means needier.
-    std::tuple<double, double> get_need_key() const { return {slot_count / weight, service_ms}; }
+    // A lower key gets the next slot.
+    std::tuple<double, double> get_priority_key() const {
+      return {slot_count / weight, service_ms};
+    }
     // Lower means better able to give up a slot.
     std::tuple<double, double> get_donor_key() const {
       return {(1 - slot_count) / weight, -service_ms};
@@ -162,13 +164,13 @@ class SlotPlacer {
     const bool is_equivalent = programs_[index].run_index == programs_[target_index].run_index &&
                                programs_[index].rank <= programs_[target_index].rank;
     // The demand of a long program is low while the size of a new range is unknown.
-    const bool has_work = has_deficit(index) || is_long(index);
+    const bool has_work = has_unmet_demand(index) || is_long(index);
     return is_equivalent && has_work && !is_excluded(slot, index) ? index : target_index;
   }
 
   // Whether `slot` should wait for a range of its long program, whose demand is low only while
   // the size of a range is unknown, instead of starting an executor for an equivalent program.
-  bool is_needed_soon(const PlacementSlot& slot, size_t target_index) const {
+  bool should_stay_on_program(const PlacementSlot& slot, size_t target_index) const {
     if (!is_counted(slot) || !slot.is_warm || !is_long(*slot.program_index)) return false;
     const PlacementProgram& program = programs_[*slot.program_index];
     const PlacementProgram& target = programs_[target_index];
@@ -194,7 +196,7 @@ class SlotPlacer {
            program_shares_[index].slot_count > static_cast<double>(programs_[index].demand);
   }
 
-  bool has_deficit(size_t index) const {
+  bool has_unmet_demand(size_t index) const {
     return program_shares_[index].slot_count < static_cast<double>(programs_[index].demand);
   }
 
@@ -212,9 +214,9 @@ class SlotPlacer {
                                             program_shares_[index].slot_count;
   }
 
-  // Lower means needier, within a run. Rank 0 always comes first, because it has a deadline to
+  // Lower comes first, within a run. Rank 0 always comes first, because it has a deadline to
   // meet.
-  auto get_program_need_key(size_t index) const {
+  auto get_program_priority_key(size_t index) const {
     const uint32_t rank = programs_[index].rank;
     const Share& share = program_shares_[index];
     return std::tuple(rank > 0, is_nearly_finished(index), rank, share.slot_count / share.weight,
@@ -247,9 +249,10 @@ class SlotPlacer {
         },
         [&](size_t index) {
           const size_t run_index = programs_[index].run_index;
-          return std::tuple(
-              is_saturated(run_index), team_shares_[team_indexes_[run_index]].get_need_key(),
-              run_shares_[run_index].get_need_key(), run_index, get_program_need_key(index));
+          return std::tuple(is_saturated(run_index),
+                            team_shares_[team_indexes_[run_index]].get_priority_key(),
+                            run_shares_[run_index].get_priority_key(), run_index,
+                            get_program_priority_key(index));
         });
   }
 
@@ -307,7 +310,7 @@ class SlotPlacer {
   // The most loaded program that an accepted run has, if that run may take busy slots.
   std::optional<size_t> find_preempting_program(auto is_accepted_run) const {
     const auto target = find_most_loaded_program([&](size_t index) {
-      return has_deficit(index) && is_accepted_run(programs_[index].run_index);
+      return has_unmet_demand(index) && is_accepted_run(programs_[index].run_index);
     });
     return target && !is_saturated(programs_[*target].run_index) ? target : std::nullopt;
   }
@@ -355,8 +358,10 @@ class SlotPlacer {
   bool move_slot_within_run(size_t run_index) {
     const auto target = find_best_index(
         programs_.size(),
-        [&](size_t index) { return programs_[index].run_index == run_index && has_deficit(index); },
-        [&](size_t index) { return get_program_need_key(index); });
+        [&](size_t index) {
+          return programs_[index].run_index == run_index && has_unmet_demand(index);
+        },
+        [&](size_t index) { return get_program_priority_key(index); });
     const auto donor = find_donor_program(run_index);
     if (!target || !donor) return false;
     if (programs_[*target].rank != programs_[*donor].rank) {

@@ -101,7 +101,8 @@ void ProgramState::set_deepening_limit(uint32_t limit) {
 void ProgramState::set_plan(const ProgramPlan& plan) {
   plan_ = plan;
   has_new_plan_ = true;
-  const bool is_certain = !plan.is_borderline || (work_.tree && work_.tree->executed_count > 0);
+  const bool is_certain =
+      !plan.is_within_prediction_error || (work_.tree && work_.tree->executed_count > 0);
   const bool awaits_first_length = get_next_length() == 1 && plan.rank == 0 &&
                                    plan.unit_core_ms < kTuning.passes.min_sampled_first_length_ms;
   assignment_.set_interleaves_samples(plan.is_oversized && is_certain && !awaits_first_length);

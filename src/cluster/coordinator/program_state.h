@@ -117,7 +117,7 @@ class ProgramState {
 
   std::map<PassId, PassState> passes;
   RetryPolicy retries;
-  bool is_batchable = true;  // Cleared for good by a blocked schedule or a failed item.
+  bool is_batchable = true;  // Cleared permanently by a blocked schedule or a failed item.
 
   // The scheduler updates these in each round.
   bool is_finished = false;  // Every key is verified as covered, or abandoned.

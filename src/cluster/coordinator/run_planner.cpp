@@ -38,17 +38,17 @@ using ProgramList = std::vector<PlannedProgram*>;
 
 double get_tree_ms(const PlannedProgram* program) { return program->remaining_core_ms.value_or(0); }
 
-bool has_cheap_length(const PlannedProgram* program) {
+bool is_next_length_small(const PlannedProgram* program) {
   return program->next_length_core_ms < kMaxLengthShare * get_tree_ms(program);
 }
 
 double get_length_ms(const PlannedProgram* program) {
-  return has_cheap_length(program) ? program->next_length_core_ms : get_tree_ms(program);
+  return is_next_length_small(program) ? program->next_length_core_ms : get_tree_ms(program);
 }
 
 void set_unit(PlannedProgram* program, bool prefers_length) {
   ProgramPlan& plan = program->plan;
-  plan.is_unit_a_length = prefers_length && has_cheap_length(program);
+  plan.is_unit_a_length = prefers_length && is_next_length_small(program);
   plan.unit_core_ms = prefers_length ? get_length_ms(program) : get_tree_ms(program);
   plan.order_ms = program->remaining_core_ms
                       ? std::max(plan.unit_core_ms, kMinCostPerService * program->service_core_ms)
@@ -85,7 +85,7 @@ class RunPlanner {
     const ProgramList first_lengths = select_first_lengths(programs, capacity_);
     concurrent_rank_ = last_rank_ = first_lengths.empty() ? 0 : 1;
     for (const PlannedProgram* program : first_lengths) {
-      if (has_cheap_length(program)) planned_ms_ += program->next_length_core_ms;
+      if (is_next_length_small(program)) planned_ms_ += program->next_length_core_ms;
     }
     sort_by_unit(programs, /*prefers_length=*/false);
     plan_lengths(plan_trees(programs));
@@ -105,7 +105,8 @@ class RunPlanner {
       const double total_ms = planned_ms_ + get_tree_ms(program);
       plan.is_oversized =
           !kFeasibleThreshold.accepts_value(total_ms, available_ms, !plan.is_oversized);
-      plan.is_borderline = plan.is_oversized && total_ms < kMaxPredictionError * available_ms;
+      plan.is_within_prediction_error =
+          plan.is_oversized && total_ms < kMaxPredictionError * available_ms;
       if (plan.is_oversized) {
         oversized.push_back(program);
         continue;
@@ -169,10 +170,10 @@ void plan_programs(std::span<PlannedProgram> programs, const RunCapacity& capaci
   } else {
     RunPlanner(capacity).plan_phases(list);
   }
-  const bool may_lack_time = kMaxPredictionError * total_ms > capacity.available_core_ms;
+  const bool may_exceed_capacity = kMaxPredictionError * total_ms > capacity.available_core_ms;
   for (PlannedProgram* program : list) {
     ProgramPlan& plan = program->plan;
-    plan.needs_probes = plan.is_oversized ? plan.is_borderline : may_lack_time;
+    plan.needs_probes = plan.is_oversized ? plan.is_within_prediction_error : may_exceed_capacity;
   }
 }
 

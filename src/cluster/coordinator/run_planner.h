@@ -21,11 +21,12 @@ namespace heddle {
 inline constexpr uint32_t kLastRank = UINT32_MAX;
 
 struct ProgramPlan {
-  bool is_oversized = false;   // If set, it is explored by prefix length.
-  uint32_t rank = 0;           // It gets only the slots that programs of a lower rank cannot use.
-  bool is_borderline = false;  // It is oversized, but a better estimate might admit it.
-  bool needs_probes = false;   // An error of the prediction from its root could change the plan.
-  bool is_concurrent = true;   // It shares the first rank of phase 2.
+  bool is_oversized = false;  // If set, it is explored by prefix length.
+  uint32_t rank = 0;          // It gets only the slots that programs of a lower rank cannot use.
+  // It is oversized, but a better estimate might admit it.
+  bool is_within_prediction_error = false;
+  bool needs_probes = false;  // An error of the prediction from its root could change the plan.
+  bool is_concurrent = true;  // It shares the first rank of phase 2.
   bool is_unit_a_length = false;
   double unit_core_ms = 0;  // 0 if unknown.
   double order_ms = 0;      // Within a rank, the lowest value gets a slot first.

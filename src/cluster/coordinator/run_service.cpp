@@ -170,7 +170,7 @@ void RunService::serve_change(const Method<v1::ChangeRunRequest, v1::ChangeOutco
     const auto on_run = [=, this, caller = transport_.get_caller()](Result<RunInfo> run) {
       if (!run.is_ok() && run.get_error().get_code() != ErrorCode::kNotFound)
         return respond(run.get_error());
-      // An absent run might be created before the handler's change. A deleted one is gone for good.
+      // An absent run might be created before the handler's change. A deletion is permanent.
       if (run.is_ok() || !context_.catalog.is_revoked(request.run_id())) {
         const Result<> access = capture_result([&] { check_run_access(caller, run.get_value()); });
         if (!access.is_ok()) return respond(make_unstored_outcome(request.change_id(), access));
@@ -271,13 +271,13 @@ void RunService::get_run(const v1::GetRunRequest& request,
 void RunService::add_query(RunQuery query) {
   const uint64_t query_id = ++last_query_id_;
   scope_.post_task(std::clamp<int64_t>(query.request.max_wait_ms(), 0, kMaxQueryWaitMs),
-                   [this, query_id] { answer_running_query(query_id); });
+                   [this, query_id] { respond_to_running_query(query_id); });
   queries_[query_id] = std::move(query);
-  answer_finished_queries();
+  respond_to_finished_queries();
 }
 
 // Afterwards, each remaining query has an ActiveRun of its generation.
-void RunService::answer_finished_queries() {
+void RunService::respond_to_finished_queries() {
   for (auto next = queries_.begin(); next != queries_.end();) {
     const auto& [query_id, query] = *next++;
     const RunInfo* run = context_.catalog.find_run(query.request.run_id());
@@ -298,7 +298,7 @@ void RunService::check_progress(const ActiveRun& run) const {
     context_.check_storage();
 }
 
-void RunService::answer_running_query(uint64_t query_id) {
+void RunService::respond_to_running_query(uint64_t query_id) {
   const auto query = queries_.find(query_id);
   if (query == queries_.end()) return;
   ActiveRun& run = *context_.runs.at(query->second.request.run_id());

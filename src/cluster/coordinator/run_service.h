@@ -24,7 +24,7 @@ class RunService {
   RunService(EventLoop& loop, Transport& transport, RunServiceContext context);
 
   // Answers the requests that wait for runs that are now sealed. Call it after a catalog change.
-  void answer_finished_queries();
+  void respond_to_finished_queries();
 
  private:
   struct RunQuery {
@@ -56,7 +56,7 @@ class RunService {
   void check_progress(const ActiveRun& run) const;
   void check_active_run_limit(const std::string& run_id) const;
   void add_query(RunQuery query);
-  void answer_running_query(uint64_t query_id);
+  void respond_to_running_query(uint64_t query_id);
   void finish_query(uint64_t query_id, Result<v1::GetRunResponse> response);
 
   Transport& transport_;

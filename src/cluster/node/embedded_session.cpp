@@ -47,9 +47,9 @@ EmbeddedSession::EmbeddedSession(const std::filesystem::path& data_directory, ui
   server_directory_ = open_file(server_path, O_RDONLY | O_DIRECTORY);
   for (int attempt = 0; attempt < kMaxSessionAttempts; ++attempt) {
     session_ = connect_to_server(server_path.parent_path(), slot_count);
-    const std::string greeting = receive_session_message(session_.get());
-    if (greeting == kSessionReady) return;
-    if (!greeting.empty()) throw Error(ErrorCode::kUnavailable, greeting);
+    const std::string first_message = receive_session_message(session_.get());
+    if (first_message == kSessionReady) return;
+    if (!first_message.empty()) throw Error(ErrorCode::kUnavailable, first_message);
   }
   throw Error(ErrorCode::kUnavailable,
               "the embedded server exits on start; see " + log_path_.string());

@@ -117,7 +117,7 @@ class EtcdSupervisor {
   }
 
   // If a quorum has lost entries that this member has applied, Raft need not notice: the member
-  // then answers from another state for good.
+  // then answers from another state permanently.
   bool is_member_healthy() {
     const std::optional<std::string> state = read_member_state(node_.name);
     if (!state) return false;

@@ -282,7 +282,7 @@ bool may_need_accepted_race(const ProgramDifference& difference) {
               old_result.uninterleaved_races.size());
 }
 
-bool proves_fix(const ProgramDifference& difference, const BugGroup& bug) {
+bool is_fix_verified(const ProgramDifference& difference, const BugGroup& bug) {
   const ProgramResult* result = difference.new_program.result;
   if (result == nullptr || !checks_as_much(difference, bug) ||
       may_end_before_old_bugs(difference) || may_follow_other_memory_bug(difference, bug) ||
@@ -312,7 +312,7 @@ void classify_bugs(ProgramDifference& difference) {
   }
   for (const IdentifiedBug& bug : match_bugs(old_bugs, current_bugs, RequiredTexts::kAny)) {
     if (bug.is_in_other_run) continue;
-    (proves_fix(difference, *bug.group) ? difference.fixed_bugs : difference.unverified_bugs)
+    (is_fix_verified(difference, *bug.group) ? difference.fixed_bugs : difference.unverified_bugs)
         .push_back(bug);
   }
 }

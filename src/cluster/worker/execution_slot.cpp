@@ -271,8 +271,8 @@ void ExecutionSlot::warm_up_executor() {
   scope_.run_blocking_task<bool>(
       [session = session_] { return session->warm_up_executor().is_blocked_on_any_machine; },
       [this](Result<bool> is_blocked) {
-        const bool stays_cold = is_blocked.is_ok() && is_blocked.get_value();
-        if (!is_session_stale_ && !stays_cold && !std::exchange(is_warm_, true)) {
+        const bool is_program_blocked = is_blocked.is_ok() && is_blocked.get_value();
+        if (!is_session_stale_ && !is_program_blocked && !std::exchange(is_warm_, true)) {
           context_.observer.handle_preparation(std::monostate{});
         }
         finish_step();

@@ -74,7 +74,8 @@ class Worker::Service final : public SlotObserver {
     for (ExecutionSlot& slot : slots_) slot.assign_program({});
     checks_.cancel_checks();
     request_heartbeats();
-    depart_when_stored(get_time_ms() + kWorkerStopTimeoutMs - kLastHeartbeatTimeoutMs, on_stopped);
+    deregister_after_uploads(get_time_ms() + kWorkerStopTimeoutMs - kLastHeartbeatTimeoutMs,
+                             on_stopped);
   }
 
  private:
@@ -111,11 +112,11 @@ class Worker::Service final : public SlotObserver {
     request_heartbeats();
   }
 
-  void depart_when_stored(int64_t deadline_ms, const Callback<>& on_stopped) {
+  void deregister_after_uploads(int64_t deadline_ms, const Callback<>& on_stopped) {
     const bool is_stored = leases_.empty() && batches_.empty() && spool_.get_size_bytes() == 0;
     if (!is_stored && get_time_ms() + kStopPollIntervalMs < deadline_ms) {
       return scope_.post_task(kStopPollIntervalMs,
-                              [=, this] { depart_when_stored(deadline_ms, on_stopped); });
+                              [=, this] { deregister_after_uploads(deadline_ms, on_stopped); });
     }
     // A coordinator that misses the last heartbeat lets the leases expire instead.
     const Callback<> on_sent = join_callbacks(links_.size(), [=](const Result<>&) {

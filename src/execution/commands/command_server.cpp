@@ -40,10 +40,10 @@ CommandServer::~CommandServer() = default;
 bool CommandServer::serve_query(int socket) {
   runtime_api::CommandQuery query;
   return runtime_api::receive_message(socket, query) && !query.messages.empty() &&
-         runtime_api::send_message(socket, answer_query(std::move(query), socket));
+         runtime_api::send_message(socket, respond_to_query(std::move(query), socket));
 }
 
-CommandReply CommandServer::answer_query(runtime_api::CommandQuery query, int socket) {
+CommandReply CommandServer::respond_to_query(runtime_api::CommandQuery query, int socket) {
   if (may_reuse_replies_) {
     if (std::optional<CommandReply> reply = cache_.find_reply(query.hash)) return *reply;
   }

@@ -45,7 +45,7 @@ class CommandServer {
     std::unique_ptr<CommandExecution> execution;
   };
 
-  runtime_api::CommandReply answer_query(runtime_api::CommandQuery query, int socket);
+  runtime_api::CommandReply respond_to_query(runtime_api::CommandQuery query, int socket);
 
   const CommandImage image_;
   CommandCache& cache_;

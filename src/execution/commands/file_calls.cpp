@@ -112,7 +112,7 @@ constexpr std::pair<uint64_t, int> kFailingCalls[] = {
     {SYS_clone3, ENOSYS},       {SYS_rseq, ENOSYS},          {SYS_mremap, ENOMEM},
     {SYS_prctl, EINVAL},        {SYS_getsockname, ENOTSOCK}, {SYS_getpeername, ENOTSOCK}};
 
-int64_t check_answer(int64_t result) {
+int64_t check_result(int64_t result) {
   if (result < 0) throw CallError{static_cast<int>(-result)};
   return result;
 }
@@ -247,7 +247,7 @@ int FileCalls::copy_command_file(const std::string& name, bool needs_content) {
   auto& [file, has_content] = model_.get_command_copy(name);
   const std::filesystem::path path = image_.get_executable_path(name);
   if (!file) {
-    file = model_.adopt_file(static_cast<int>(check_answer(
+    file = model_.adopt_file(static_cast<int>(check_result(
         send_request(process_.begin_request(SYS_memfd_create).add_text("").add_number(0)))));
     send_request(process_.begin_request(SYS_ftruncate)
                      .add_number(*file)
@@ -256,7 +256,7 @@ int FileCalls::copy_command_file(const std::string& name, bool needs_content) {
   const std::string content =
       needs_content && !std::exchange(has_content, true) ? read_file(path) : "";
   for (size_t offset = 0; offset < content.size(); offset += kMaxCommandDataBytes) {
-    check_answer(send_request(
+    check_result(send_request(
         create_write_request(*file, std::string_view(content).substr(offset, kMaxCommandDataBytes),
                              static_cast<int64_t>(offset))));
   }
@@ -290,15 +290,15 @@ int64_t FileCalls::forward_call(std::string_view parameters, size_t structure_si
       request.add_output(letter == 'b' ? kMaxCommandDataBytes : structure_size, letter == 'b');
     }
   }
-  const ModelAnswer answer = model_.send_request(request);
-  process_.write_bytes(output_address, answer.output);
-  return answer.result;
+  const ModelResponse response = model_.send_request(request);
+  process_.write_bytes(output_address, response.output);
+  return response.result;
 }
 
 ModelFile FileCalls::open_model_file(int base, const std::string& path, int flags, uint32_t mode) {
   const bool is_creating = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
   return model_.adopt_file(
-      static_cast<int>(check_answer(send_request(process_.begin_request(SYS_openat)
+      static_cast<int>(check_result(send_request(process_.begin_request(SYS_openat)
                                                      .add_number(translate_descriptor(base))
                                                      .add_text(translate_path(path, true))
                                                      .add_number(flags & ~O_CLOEXEC)
@@ -322,10 +322,10 @@ int64_t FileCalls::open_descriptor(int base, uint64_t path_address, int flags, u
 
 int64_t FileCalls::create_pipe(int flags) {
   std::array<int, 2> numbers{};
-  const ModelAnswer answer = model_.send_request(
+  const ModelResponse response = model_.send_request(
       process_.begin_request(SYS_pipe2).add_output(sizeof numbers).add_number(flags));
-  check_answer(answer.result);
-  answer.output.copy(reinterpret_cast<char*>(numbers.data()), sizeof numbers);
+  check_result(response.result);
+  response.output.copy(reinterpret_cast<char*>(numbers.data()), sizeof numbers);
   for (int& number : numbers) {
     number = process_.add_descriptor(model_.adopt_file(number), (flags & O_CLOEXEC) != 0);
   }
@@ -431,20 +431,20 @@ CallOutcome FileCalls::transfer_bytes(bool is_write, bool is_vector, int64_t off
       const uint64_t size =
           std::min<uint64_t>(part_begin + part_size - completed_size, kMaxCommandDataBytes);
       const int64_t file_offset = offset < 0 ? -1 : offset + static_cast<int64_t>(completed_size);
-      const ModelAnswer answer = model_.send_request(
+      const ModelResponse response = model_.send_request(
           is_write
               ? create_write_request(descriptor, process_.read_bytes(position, size), file_offset)
               : create_read_request(descriptor, size, file_offset));
-      if (answer.result == runtime_api::CommandRequest::kWouldBlock &&
+      if (response.result == runtime_api::CommandRequest::kWouldBlock &&
           (is_write || completed_size == 0)) {
         process_.call->awaited_files = {
             {descriptor, static_cast<short>(is_write ? POLLOUT : POLLIN)}};
         return std::nullopt;
       }
-      if (answer.result <= 0) return completed_size != 0 ? completed_size : answer.result;
-      process_.write_bytes(position, answer.output);
-      completed_size += std::min<uint64_t>(answer.result, size);
-      if (!is_write && answer.output.size() < size) return completed_size;
+      if (response.result <= 0) return completed_size != 0 ? completed_size : response.result;
+      process_.write_bytes(position, response.output);
+      completed_size += std::min<uint64_t>(response.result, size);
+      if (!is_write && response.output.size() < size) return completed_size;
     }
     part_begin += part_size;
   }
@@ -480,11 +480,11 @@ std::string FileCalls::read_file_bytes(const ModelFile& file, uint64_t offset, u
   std::string bytes;
   while (bytes.size() < size) {
     const uint64_t part_size = std::min<uint64_t>(size - bytes.size(), kMaxCommandDataBytes);
-    const ModelAnswer answer = model_.send_request(
+    const ModelResponse response = model_.send_request(
         create_read_request(*file, part_size, static_cast<int64_t>(offset + bytes.size())));
-    check_answer(answer.result);
-    bytes += answer.output;
-    if (answer.output.size() < part_size) break;
+    check_result(response.result);
+    bytes += response.output;
+    if (response.output.size() < part_size) break;
   }
   return bytes;
 }
@@ -493,7 +493,7 @@ std::string FileCalls::read_executable_header(const std::string& path, uint64_t 
   const ModelFile file = open_model_file(AT_FDCWD, path, O_RDONLY, 0);
   try {
     const std::string header = read_file_bytes(file, 0, size);
-    check_answer(send_request(
+    check_result(send_request(
         process_.begin_request(SYS_access).add_text(translate_path(path, false)).add_number(X_OK)));
     return header;
   } catch (const CallError&) {

@@ -49,23 +49,23 @@ ModelRequest& ModelRequest::add_updated_input(std::string_view bytes) {
   return add_input(bytes);
 }
 
-ModelAnswer ModelClient::send_request(const ModelRequest& request) {
+ModelResponse ModelClient::send_request(const ModelRequest& request) {
   for (const int descriptor : std::exchange(unused_descriptors_, {})) {
     exchange_request(ModelRequest(ModelRequest::Kind::kClose).add_number(descriptor));
   }
   return exchange_request(request);
 }
 
-ModelAnswer ModelClient::exchange_request(const ModelRequest& request) {
+ModelResponse ModelClient::exchange_request(const ModelRequest& request) {
   const std::string message = exchange_(request.get_reply());
-  ModelAnswer answer;
-  if (message.size() < sizeof answer.result ||
-      message.size() - sizeof answer.result > request.get_reply().request.output_size) {
+  ModelResponse response;
+  if (message.size() < sizeof response.result ||
+      message.size() - sizeof response.result > request.get_reply().request.output_size) {
     throw Error(ErrorCode::kUnavailable, "the test process sent an invalid answer to a command");
   }
-  std::memcpy(&answer.result, message.data(), sizeof answer.result);
-  answer.output = message.substr(sizeof answer.result);
-  return answer;
+  std::memcpy(&response.result, message.data(), sizeof response.result);
+  response.output = message.substr(sizeof response.result);
+  return response;
 }
 
 ModelFile ModelClient::adopt_file(int descriptor) {

@@ -49,7 +49,7 @@ class ModelRequest {
   size_t argument_count_ = 0;
 };
 
-struct ModelAnswer {
+struct ModelResponse {
   int64_t result = 0;
   std::string output;
 };
@@ -62,7 +62,7 @@ class ModelClient {
   explicit ModelClient(Exchange exchange) : exchange_(std::move(exchange)) {}
 
   // First closes the files that are no longer used.
-  ModelAnswer send_request(const ModelRequest& request);
+  ModelResponse send_request(const ModelRequest& request);
   // The result must not outlive this object.
   ModelFile adopt_file(int descriptor);
 
@@ -75,7 +75,7 @@ class ModelClient {
   CommandCopy& get_command_copy(const std::string& name) { return command_copies_[name]; }
 
  private:
-  ModelAnswer exchange_request(const ModelRequest& request);
+  ModelResponse exchange_request(const ModelRequest& request);
 
   Exchange exchange_;
   std::vector<int> unused_descriptors_;

@@ -14,7 +14,7 @@ using runtime_api::TimeControl;
 using runtime_api::TimeJump;
 
 constexpr size_t kMaxCachedControlCount = 4096;
-constexpr uint64_t kBriefWorkStepCount = 128;
+constexpr uint64_t kMinNonzeroStepCount = 128;
 
 Prefix list_entries_before(const Prefix& prefix, uint32_t step) {
   return {prefix.begin(), std::ranges::lower_bound(prefix, step, {}, &PrefixEntry::step)};
@@ -237,7 +237,7 @@ std::optional<bool> ControlSchedules::fails_after_least_work(const Failure& fail
                                                              const Prefix& prefix, TimeJump wait) {
   const uint32_t first_step = wait.control_step;
   for (uint64_t step_count = 0; first_step + step_count <= UINT32_MAX;
-       step_count = std::max(2 * step_count, kBriefWorkStepCount)) {
+       step_count = std::max(2 * step_count, kMinNonzeroStepCount)) {
     wait.control_step = static_cast<uint32_t>(first_step + step_count);
     const auto [check, is_executed] = run_earliest_stall(prefix, wait);
     if (!is_executed && step_count != 0) break;

@@ -63,7 +63,7 @@ class LazyExecutor final : public Executor {
     if (!entry_) return create_image();
     const VerificationDepth depth = std::exchange(has_new_problem_, false)
                                         ? VerificationDepth::kAllFiles
-                                        : VerificationDepth::kAffordableFiles;
+                                        : VerificationDepth::kRateLimitedFiles;
     image_cache_ ? image_cache_->verify_image(*entry_, depth) : entry_->image.verify_files(depth);
   }
 

@@ -95,20 +95,20 @@ std::string FileVerifier::share_files(const std::filesystem::path& pool_director
 }
 
 uint64_t FileVerifier::verify_files(VerificationDepth depth) const try {
-  constexpr uint64_t kAffordableBytesPerMicrosecond = 100;  // A read takes 5 kB per microsecond.
+  constexpr uint64_t kMaxBytesPerMicrosecond = 100;  // A read takes 5 kB per microsecond.
   uint64_t total_bytes = 0;
   for (const auto& [size, file] : files_by_size_) total_bytes += size;
-  const auto interval_us = static_cast<int64_t>(total_bytes / kAffordableBytesPerMicrosecond);
+  const auto interval_us = static_cast<int64_t>(total_bytes / kMaxBytesPerMicrosecond);
   const int64_t time_us = get_steady_time_us();
   uint64_t read_bytes = 0;
   for (const auto& [size, file] : files_by_size_) {
     const std::atomic_ref read_change_time_ns(file.read_change_time_ns);
     const std::atomic_ref next_read_time_us(file.next_read_time_us);
-    const bool is_affordable = time_us >= next_read_time_us;
+    const bool is_read_due = time_us >= next_read_time_us;
     const InodeState state = read_inode_state(file.path);
     const bool is_read = state.change_time_ns != read_change_time_ns ||
                          depth == VerificationDepth::kAllFiles ||
-                         (depth == VerificationDepth::kAffordableFiles && is_affordable);
+                         (depth == VerificationDepth::kRateLimitedFiles && is_read_due);
     if (is_read) next_read_time_us = time_us + interval_us;
     if (state.identity != file.identity ||
         (is_read && compute_file_checksum(file.path) != file.checksum)) {

@@ -26,7 +26,7 @@ class FileChecksum {
 enum class VerificationDepth {
   kChangedFiles,  // Those whose inode has changed since they were last read.
   // Also the others, as often as 2% of the time allows: every 0.1 s for 10 MB of files.
-  kAffordableFiles,
+  kRateLimitedFiles,
   kAllFiles,
 };
 

@@ -90,11 +90,11 @@ bool ReplayExecutor::needs_confirmation(const Record& record) const {
 // A failure that occurs at random may repeat once by chance. So the first examples, and all of a
 // program that has diverged, get more runs if those are cheap.
 int ReplayExecutor::plan_confirmations(const Record& record) {
-  constexpr uint64_t kThoroughExampleCount = 2;
+  constexpr uint64_t kAlwaysConfirmedExampleCount = 2;
   constexpr double kMaxRunCount = 8;
   constexpr double kMaxCpuSeconds = 0.25;
   if (!needs_confirmation(record) || record.get_outcome() == Outcome::kHang ||
-      (++confirmed_example_count_ > kThoroughExampleCount && diverged_records_.empty())) {
+      (++confirmed_example_count_ > kAlwaysConfirmedExampleCount && diverged_records_.empty())) {
     return 1;
   }
   const double run_limit = diverged_records_.empty() ? kMaxRunCount : 4 * kMaxRunCount;
@@ -129,7 +129,7 @@ Execution ReplayExecutor::compare_with_replay(const Record& expected) {
   // The schedule has diverged whatever the next run gives; that run may show the differing step.
   Execution repetition = replay_schedule(expected.prefix);
   if (repetition.record.divergence) return repetition;
-  return remember_divergence(
+  return record_divergence(
       make_diverged_record(expected.prefix, describe_mismatch(expected, actual.record)));
 }
 
@@ -164,7 +164,7 @@ Execution ReplayExecutor::finish_schedule(const Prefix& prefix,
         prefix,
         describe_mismatch(*mismatch, result.steps, find_step_location(prefix, mismatch->index)));
   }
-  if (record.divergence) return remember_divergence(std::move(record));
+  if (record.divergence) return record_divergence(std::move(record));
   if (!record.reached_step_limit) history_.add_steps(prefix, std::move(result.steps));
   if (record.findings.empty()) result.output.clear();
   return {.record = std::move(record),
@@ -199,7 +199,7 @@ std::string ReplayExecutor::find_step_location(const Prefix& prefix, uint32_t st
   }
 }
 
-Execution ReplayExecutor::remember_divergence(Record record) {
+Execution ReplayExecutor::record_divergence(Record record) {
   if (diverged_records_.size() == kMaxDivergedRecordCount) diverged_records_.clear();
   diverged_records_.emplace(record.prefix, record);
   return {std::move(record)};

@@ -58,7 +58,7 @@ class ReplayExecutor final : public Executor {
   Execution finish_schedule(const Prefix& prefix, runtime_api::ScheduleResult& result);
   void explain_deviations(Execution& execution);
   std::string find_step_location(const Prefix& prefix, uint32_t step_index);
-  Execution remember_divergence(Record record);
+  Execution record_divergence(Record record);
 
   TestProcess process_;
   Symbolizer symbolizer_;

@@ -69,7 +69,7 @@ class TestProcess {
 
  private:
   std::vector<runtime_api::ScheduleResult> run_starts(const runtime_api::BatchRequest& request);
-  // `root` is the result under the default rules, or null if none is at hand.
+  // `root` is the result under the default rules, or null if it has not run.
   ProgramImage::TimeScale choose_time_scale(const runtime_api::ScheduleResult* root);
   SandboxOptions make_sandbox_options() const;
   std::vector<runtime_api::ScheduleResult> run_on_fitting_snapshot(

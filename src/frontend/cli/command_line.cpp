@@ -404,7 +404,7 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     add_cluster_option(app)->required();
     app.add_flag("--undo", arguments_.ends_draining, "Return the worker to service");
     add_integer_option(app, "--storage-group", 0, kMaxGroupNumber,
-                       "Move this group's data to the others, for good",
+                       "Move this group's data to the others permanently",
                        arguments_.drained_group_number)
         ->excludes("WORKER")
         ->excludes("--undo");

@@ -50,12 +50,13 @@ void append_bug_steps(const RunReport& report, const RunSummary& summary,
 // The unfinished programs, by what a lower max_switches would do for them.
 struct UnfinishedCounts {
   size_t total_count = 0;
-  size_t covered_count = 0;     // They have covered at least `max_switches`.
-  size_t affordable_count = 0;  // They have only the root, and one switch takes at most a deadline.
-  size_t long_count = 0;        // It takes more, for their number of steps.
+  size_t covered_count = 0;  // They have covered at least `max_switches`.
+  // They have only the root, and one switch takes at most a deadline.
+  size_t within_deadline_count = 0;
+  size_t long_count = 0;  // It takes more, for their number of steps.
   size_t cpu_reader_count = 0;
   uint32_t max_switches = UINT32_MAX;
-  int64_t affordable_core_ms = 0;
+  int64_t within_deadline_core_ms = 0;
 };
 
 UnfinishedCounts count_unfinished_programs(const RunReport& report, const RunSummary& summary,
@@ -74,8 +75,8 @@ UnfinishedCounts count_unfinished_programs(const RunReport& report, const RunSum
       if (result.completed_switches > 0U) {
         ++counts.covered_count;
       } else if (core_ms && *core_ms <= deadline_ms) {
-        ++counts.affordable_count;
-        counts.affordable_core_ms += *core_ms;
+        ++counts.within_deadline_count;
+        counts.within_deadline_core_ms += *core_ms;
       } else if (core_ms && settings.max_switch_step == 0 &&
                  result.next_length_unexplored_count > 10 * kSuggestedSwitchStep) {
         ++counts.long_count;
@@ -95,10 +96,10 @@ std::string describe_switch_limit(const UnfinishedCounts& counts) {
   std::string text = fmt::format("Set --max-switches 1, which {} of {} covered.",
                                  format_count(counts.covered_count),
                                  format_quantity(counts.total_count, "unfinished program"));
-  if (counts.affordable_count > 0) {
+  if (counts.within_deadline_count > 0) {
     text += fmt::format(" The cheapest {} of the rest would take about {} of core time.",
-                        format_count(counts.affordable_count),
-                        format_duration(counts.affordable_core_ms));
+                        format_count(counts.within_deadline_count),
+                        format_duration(counts.within_deadline_core_ms));
   }
   return text;
 }

@@ -105,8 +105,6 @@ struct alignas(kPageSize) GuestConfiguration {
 static_assert(offsetof(GuestConfiguration, libc_range) == HEDDLE_LIBC_RANGE_OFFSET);
 
 struct alignas(kPageSize) GuestProcess {
-  std::array<bool, 3> is_stream_redirected;
-
   ProcessHeap heap;
   std::array<ThreadKey, PTHREAD_KEYS_MAX> keys;
   void (*make_future_ready)(ThreadExitAction*);

@@ -245,8 +245,8 @@ void GroupDrain::query_nodes(const GroupNumbers& numbers,
 
 void GroupDrain::query_source_majority(GroupState state,
                                        const Callback<std::vector<NodeRuns>>& on_nodes) {
-  query_nodes({source_.group_number}, [=, this](Result<std::vector<NodeRuns>> answers) {
-    std::vector<NodeRuns>& nodes = answers.get_value();
+  query_nodes({source_.group_number}, [=, this](Result<std::vector<NodeRuns>> responses) {
+    std::vector<NodeRuns>& nodes = responses.get_value();
     std::erase_if(nodes, [=](const NodeRuns& node) {
       return !node.status.is_caught_up() || node.status.has_disk_fault() ||
              node.status.group_state() < static_cast<uint32_t>(state);

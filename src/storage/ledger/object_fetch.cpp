@@ -84,7 +84,7 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
     size_t first_node = 0;
     int64_t start_time_ms = 0;
     std::shared_ptr<const v1::GetObjectsRequest> request;
-    size_t asked_count = 0;
+    size_t request_count = 0;
     size_t failed_count = 0;
     size_t absent_count = 0;  // Caught-up nodes that lack all requested objects.
     bool has_retired_node = false;
@@ -116,8 +116,8 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
   }
 
   void query_next_node() {
-    if (round_.asked_count == replicas_.get_node_count() || !state_->on_objects) return;
-    const size_t node = (round_.first_node + round_.asked_count++) % replicas_.get_node_count();
+    if (round_.request_count == replicas_.get_node_count() || !state_->on_objects) return;
+    const size_t node = (round_.first_node + round_.request_count++) % replicas_.get_node_count();
     const std::shared_ptr<const v1::GetObjectsRequest> request = round_.request;
     const auto self = shared_from_this();
     const Callback<FetchedBatch> on_batch = [self, node,
@@ -144,7 +144,7 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
     replicas_.scope.post_task(choose_hedge_delay_ms(), [weak = weak_from_this(), round = round_] {
       const auto fetch = weak.lock();
       if (fetch && fetch->round_.number == round.number &&
-          fetch->round_.asked_count == round.asked_count) {
+          fetch->round_.request_count == round.request_count) {
         fetch->query_next_node();
       }
     });
@@ -154,7 +154,7 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
   // it has its program. But when all workers download at once, early hedges would triple the load.
   int64_t choose_hedge_delay_ms() const {
     if (!replicas_.peak_read_time_ms) return kDefaultHedgeDelayMs;
-    const int64_t min_delay_ms = round_.asked_count > 1 ? kDefaultHedgeDelayMs : kMinHedgeDelayMs;
+    const int64_t min_delay_ms = round_.request_count > 1 ? kDefaultHedgeDelayMs : kMinHedgeDelayMs;
     return std::clamp(8 * *replicas_.peak_read_time_ms, min_delay_ms, kMaxHedgeDelayMs);
   }
 

@@ -31,7 +31,7 @@ Garbage read_garbage(DiskReader& disk) {
   return value ? decode_fields<Garbage>(*value) : Garbage();
 }
 
-bool is_worth_compacting(uint64_t garbage_bytes, uint64_t rewritten_bytes) {
+bool should_compact(uint64_t garbage_bytes, uint64_t rewritten_bytes) {
   return garbage_bytes * kMaxRewrittenBytesPerGarbageByte >= rewritten_bytes;
 }
 
@@ -70,7 +70,7 @@ void ObjectStore::compact_deleted_runs() const {
     const std::string begin_key = make_run_key(run_id, kReferenceTag);
     const std::string end_key = make_run_key(run_id, kEndTag);
     const uint64_t run_bytes = disk_->measure_range(begin_key, end_key);
-    if (is_disk_full || is_worth_compacting(run_bytes, kRunCompactionBytes)) {
+    if (is_disk_full || should_compact(run_bytes, kRunCompactionBytes)) {
       disk_->compact_range(begin_key, end_key);
     } else {
       garbage.run_bytes += run_bytes;
@@ -81,7 +81,7 @@ void ObjectStore::compact_deleted_runs() const {
   const auto compact_garbage = [&](uint64_t& garbage_bytes, uint64_t space_bytes,
                                    const char* begin_key, const char* end_key) {
     if (!is_disk_full &&
-        !is_worth_compacting(garbage_bytes, std::max(space_bytes, min_rewritten_bytes))) {
+        !should_compact(garbage_bytes, std::max(space_bytes, min_rewritten_bytes))) {
       return;
     }
     disk_->compact_range(begin_key, end_key);

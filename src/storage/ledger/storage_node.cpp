@@ -19,7 +19,7 @@ namespace {
 
 constexpr int64_t kReopenDelayMs = 1'000;
 constexpr int64_t kErasureIntervalMs = 500;
-// Coordinators give up on a write after 4 s.
+// A coordinator's write times out after 4 s.
 constexpr int64_t kHungWriteTimeoutMs = 5'000;
 constexpr size_t kMaxDeferredRequests = 256;
 constexpr char kUncheckedOriginMessage[] =

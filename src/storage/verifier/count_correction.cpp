@@ -22,7 +22,7 @@ CorrectionRecords read_correction_records(std::string_view chunk_bytes,
         !contains_record(reader.get_header().range)) {
       records.ancestors.emplace_back(record.preemption_count, record.prefix);
     } else if (std::ranges::any_of(candidate.excluded_regions, contains_record) &&
-               std::ranges::none_of(candidate.settled_regions, contains_record)) {
+               std::ranges::none_of(candidate.previously_excluded_regions, contains_record)) {
       ++records.excluded_count;
     }
   }
@@ -155,7 +155,8 @@ void CountCorrection::exclude_unaudited_pieces(const RangeSet& subtrees) {
     CorrectionCandidate& candidate = candidates_[piece.extent_offset];
     candidate.pass = piece.pass;
     for (KeyRange& range : ranges) candidate.excluded_regions.push_back({std::move(range)});
-    std::ranges::copy(piece.excluded_regions, std::back_inserter(candidate.settled_regions));
+    std::ranges::copy(piece.excluded_regions,
+                      std::back_inserter(candidate.previously_excluded_regions));
   }
   unaudited_pieces_.reset();
 }

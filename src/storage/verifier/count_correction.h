@@ -21,7 +21,7 @@ struct CorrectionCandidate {
   bool has_ancestors_in_range = false;
   // Where its primary records were counted although they are diverged or counted by another pass.
   std::vector<CoverageIndex::Region> excluded_regions;
-  std::vector<CoverageIndex::Region> settled_regions;  // An earlier read has excluded these.
+  std::vector<CoverageIndex::Region> previously_excluded_regions;  // By an earlier read.
 };
 
 struct CorrectionRead {

@@ -12,7 +12,7 @@ constexpr size_t kMaxLastCoreCount = 5;
 // About the year 3000. A chunk with larger figures comes from a broken clock.
 constexpr int64_t kMaxUnixTimeMs = int64_t{1} << 45;
 
-bool is_plausible(const ChunkTiming& timing) {
+bool is_valid_timing(const ChunkTiming& timing) {
   const auto is_short = [](uint64_t time_us) { return time_us / 1000 <= kMaxUnixTimeMs; };
   return timing.end_unix_time_ms > 0 && timing.end_unix_time_ms <= kMaxUnixTimeMs &&
          std::ranges::all_of(timing.times.times_us, is_short);
@@ -32,7 +32,7 @@ PhaseTiming summarize_phase(std::vector<int64_t> times_ms) {
 // A chunk does not say when its core waited, so the waiting is taken to precede the execution.
 void RunTimingBuilder::add_chunk(const ChunkHeader& header) {
   const ChunkTiming& timing = header.statistics.timing;
-  if (!is_plausible(timing)) return;
+  if (!is_valid_timing(timing)) return;
   const int64_t end_ms = timing.end_unix_time_ms;
   const auto go_back = [&](uint64_t time_us) {
     return std::max<int64_t>(0, end_ms - static_cast<int64_t>(time_us / 1000));

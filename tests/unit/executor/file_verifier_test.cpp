@@ -49,7 +49,7 @@ TEST_F(FileVerifierTest, ALargeFileIsReadAgainOnlyIfItsInodeHasChanged) {
   constexpr size_t kCallCount = 200;
   uint64_t read_bytes = 0;
   for (size_t index = 0; index < kCallCount; ++index) {
-    read_bytes += verifier.verify_files(VerificationDepth::kAffordableFiles);
+    read_bytes += verifier.verify_files(VerificationDepth::kRateLimitedFiles);
   }
   EXPECT_GE(read_bytes, large_content.size());
   EXPECT_LT(read_bytes, kCallCount / 2 * large_content.size());

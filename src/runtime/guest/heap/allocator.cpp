@@ -229,9 +229,9 @@ HEDDLE_EXPORT void* realloc(void* pointer, size_t size) noexcept {
   }
   BlockHeader& header = get_header(to_address(pointer));
   BlockDescriptor& descriptor = header.descriptor;
-  const bool could_stay = can_resize_in_place(descriptor, size);
+  const bool fits_in_place = can_resize_in_place(descriptor, size);
   const bool is_for_libc = is_libc_code(options.caller);
-  if (could_stay && (is_for_libc || !reserve_move(header))) {
+  if (fits_in_place && (is_for_libc || !reserve_move(header))) {
     // Another allocator could move the block. libc protects its own blocks by invisible locks.
     if (!is_for_libc) heddle_check_block_write(pointer, descriptor.size);
     heddle_mark_resized_block(pointer, descriptor, size);
@@ -240,7 +240,7 @@ HEDDLE_EXPORT void* realloc(void* pointer, size_t size) noexcept {
   }
   void* moved = allocate_block(size, kMinAlignment, options);
   if (moved == nullptr) return nullptr;
-  if (could_stay) get_header(to_address(moved)).origin.is_moved = true;
+  if (fits_in_place) get_header(to_address(moved)).origin.is_moved = true;
   std::memcpy(moved, pointer, std::min<uint64_t>(descriptor.size, size));
   free(pointer);
   return moved;

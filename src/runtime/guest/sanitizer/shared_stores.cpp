@@ -14,7 +14,7 @@ constexpr uint16_t kLeadingStepCount = 16;
 // Afterwards, one in this many is. So an endless loop lets the thread run that will kill it.
 constexpr uint16_t kStepPeriod = 4096;
 
-AddressRange get_hull(AddressRange range, AddressRange other) {
+AddressRange get_enclosing_range(AddressRange range, AddressRange other) {
   if (range.size() == 0) return other;
   return {std::min(range.begin, other.begin), std::max(range.end, other.end)};
 }
@@ -27,9 +27,9 @@ void record_shared_mapping(AddressRange addresses) {
   call_service(Service::kRecordSharedMapping);
   if (!guest_configuration.has_store_steps) return;
   auto& [extent, ranges, range_count] = shared_mappings;
-  extent = get_hull(extent, addresses);
+  extent = get_enclosing_range(extent, addresses);
   if (range_count < ranges.size()) ++range_count;
-  ranges[range_count - 1] = get_hull(ranges[range_count - 1], addresses);
+  ranges[range_count - 1] = get_enclosing_range(ranges[range_count - 1], addresses);
 }
 
 bool count_shared_store(uint64_t address, uint64_t site) {
