@@ -5,15 +5,11 @@
 #include <linux/close_range.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
-#include <sys/statfs.h>
 #include <sys/syscall.h>
-#include <sys/sysinfo.h>
 #include <sys/uio.h>
 #include <sys/un.h>
-#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -22,6 +18,7 @@
 #include <cstring>
 
 #include "base/file.h"
+#include "execution/commands/forwarded_calls.h"
 #include "execution/sandbox/system_call_filter.h"
 
 namespace heddle {
@@ -31,86 +28,6 @@ using runtime_api::kMaxCommandDataBytes;
 
 constexpr int kMaxDescriptorNumber = 16'383;
 constexpr std::string_view kDescriptorDirectory = "/proc/self/fd/";
-
-// The letters of `parameters` stand for:
-//   n  a number                         f  a descriptor, or AT_FDCWD
-//   p  a path, or null                  t  other text
-//   i  an input structure, or null      o  an output structure, or null
-//   b  an output buffer                 c  its capacity
-//   z  a pointer that must be null
-struct ForwardedCall {
-  uint64_t number;
-  std::string_view parameters;
-  size_t structure_size = 0;
-};
-
-constexpr ForwardedCall kForwardedCalls[] = {
-    {SYS_newfstatat, "fpon", sizeof(struct stat)},
-    {SYS_stat, "po", sizeof(struct stat)},
-    {SYS_lstat, "po", sizeof(struct stat)},
-    {SYS_fstat, "fo", sizeof(struct stat)},
-    {SYS_statx, "fpnno", sizeof(struct statx)},
-    {SYS_statfs, "po", sizeof(struct statfs)},
-    {SYS_fstatfs, "fo", sizeof(struct statfs)},
-    {SYS_access, "pn"},
-    {SYS_faccessat, "fpn"},
-    {SYS_faccessat2, "fpnn"},
-    {SYS_readlink, "pbc"},
-    {SYS_readlinkat, "fpbc"},
-    {SYS_getdents64, "fbc"},
-    {SYS_getcwd, "bc"},
-    {SYS_mkdir, "pn"},
-    {SYS_mkdirat, "fpn"},
-    {SYS_rmdir, "p"},
-    {SYS_unlink, "p"},
-    {SYS_unlinkat, "fpn"},
-    {SYS_rename, "pp"},
-    {SYS_renameat, "fpfp"},
-    {SYS_renameat2, "fpfpn"},
-    {SYS_link, "pp"},
-    {SYS_linkat, "fpfpn"},
-    {SYS_symlink, "tp"},
-    {SYS_symlinkat, "tfp"},
-    {SYS_chmod, "pn"},
-    {SYS_fchmod, "fn"},
-    {SYS_fchmodat, "fpn"},
-    {SYS_chown, "pnn"},
-    {SYS_lchown, "pnn"},
-    {SYS_fchown, "fnn"},
-    {SYS_fchownat, "fpnnn"},
-    {SYS_utimensat, "fpin", 2 * sizeof(timespec)},
-    {SYS_truncate, "pn"},
-    {SYS_ftruncate, "fn"},
-    {SYS_fallocate, "fnnn"},
-    {SYS_lseek, "fnn"},
-    {SYS_fsync, "f"},
-    {SYS_fdatasync, "f"},
-    {SYS_syncfs, "f"},
-    {SYS_sync, ""},
-    {SYS_sync_file_range, "fnnn"},
-    {SYS_fadvise64, "fnnn"},
-    {SYS_copy_file_range, "fzfznn"},
-    // The properties of the machine.
-    {SYS_uname, "o", sizeof(utsname)},
-    {SYS_sysinfo, "o", sizeof(struct sysinfo)},
-    {SYS_getuid, ""},
-    {SYS_geteuid, ""},
-    {SYS_getgid, ""},
-    {SYS_getegid, ""},
-    {SYS_getrlimit, "no", sizeof(rlimit)},
-    {SYS_prlimit64, "znzo", sizeof(rlimit)},
-    {SYS_sched_getaffinity, "zcb"},
-};
-
-// Commands have another way if these fail.
-constexpr std::pair<uint64_t, int> kFailingCalls[] = {
-    {SYS_getxattr, ENOTSUP},    {SYS_lgetxattr, ENOTSUP},    {SYS_fgetxattr, ENOTSUP},
-    {SYS_listxattr, ENOTSUP},   {SYS_llistxattr, ENOTSUP},   {SYS_flistxattr, ENOTSUP},
-    {SYS_setxattr, ENOTSUP},    {SYS_lsetxattr, ENOTSUP},    {SYS_fsetxattr, ENOTSUP},
-    {SYS_removexattr, ENOTSUP}, {SYS_lremovexattr, ENOTSUP}, {SYS_fremovexattr, ENOTSUP},
-    {SYS_splice, EINVAL},       {SYS_sendfile, EINVAL},      {SYS_openat2, ENOSYS},
-    {SYS_clone3, ENOSYS},       {SYS_rseq, ENOSYS},          {SYS_mremap, ENOMEM},
-    {SYS_prctl, EINVAL},        {SYS_getsockname, ENOTSOCK}, {SYS_getpeername, ENOTSOCK}};
 
 int64_t check_result(int64_t result) {
   if (result < 0) throw CallError{static_cast<int>(-result)};
@@ -214,13 +131,10 @@ CallOutcome FileCalls::serve_call() {
     default:
       break;
   }
-  if (const auto* call = std::ranges::find(kForwardedCalls, number, &ForwardedCall::number);
-      call != std::end(kForwardedCalls)) {
+  if (const ForwardedCall* call = find_forwarded_call(number)) {
     return forward_call(call->parameters, call->structure_size);
   }
-  for (const auto& [failing_number, error_number] : kFailingCalls) {
-    if (failing_number == number) return -error_number;
-  }
+  if (const std::optional<int> error_number = find_fixed_error(number)) return -*error_number;
   throw CommandRefusal{"the system call " + get_system_call_name(number)};
 }
 

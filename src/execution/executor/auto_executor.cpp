@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "execution/executor/process_setup.h"
 
 namespace heddle {
 namespace {

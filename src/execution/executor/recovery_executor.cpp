@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "execution/executor/control_schedules.h"
+#include "execution/executor/process_setup.h"
 
 namespace heddle {
 namespace {

@@ -11,11 +11,10 @@
 #include "base/error.h"
 #include "base/text.h"
 #include "execution/executor/expected_deaths.h"
-#include "execution/executor/memory_budget.h"
+#include "execution/executor/process_setup.h"
 #include "execution/executor/recovery_runner.h"
 #include "execution/executor/response_validation.h"
 #include "execution/executor/slow_time.h"
-#include "execution/program/suppressions.h"
 #include "execution/sandbox/process_activity.h"
 #include "runtime_api/snapshot_mismatch.h"
 #include "runtime_api/wire.h"
@@ -29,16 +28,6 @@ constexpr int kActivityIntervalSeconds = 5;
 constexpr int kMaxIdleIntervalCount = 4;
 // A slower process is killed instead of kept.
 constexpr int kSessionEndTimeoutMs = 500;
-
-// Makes glibc select the same string and math functions, and probe the same library directories, on
-// all x86-64-v3 CPUs. Without POPCNT it does not name Intel's platform "haswell". With rseq the
-// kernel would write the CPU number into thread-local storage.
-constexpr const char* kGlibcTunables =
-    "glibc.cpu.hwcaps=-AVX512F,-AVX512CD,-AVX512BW,-AVX512DQ,-AVX512VL,-AVX512ER,-AVX512PF,-RTM,"
-    "-FMA4,-ERMS,-POPCNT,-SHSTK,-IBT,-Prefer_No_VZEROUPPER,-Prefer_ERMS,-Prefer_FSRM,-Slow_SSE4_2,"
-    "AVX_Fast_Unaligned_Load,Fast_Unaligned_Load,Fast_Unaligned_Copy"
-    ":glibc.cpu.x86_data_cache_size=0x8000:glibc.cpu.x86_shared_cache_size=0x1000000"
-    ":glibc.cpu.x86_non_temporal_threshold=0xc00000:glibc.pthread.rseq=0";
 
 // Returns false if `process_group` stays idle while no source has data.
 bool wait_until_readable(std::span<pollfd> sources, pid_t process_group) {
@@ -86,26 +75,6 @@ bool is_plain_root(const runtime_api::BatchRequest& request) {
          !request.tracks_control_plan;
 }
 
-runtime_api::InputTree describe_input_tree(const Manifest& manifest) {
-  runtime_api::InputTree tree{.undeclared_paths = manifest.undeclared_paths};
-  for (const ProgramFile& input : manifest.input_files) {
-    tree.entries.push_back(
-        {input.name, input.mode, S_ISREG(input.mode) ? input.hash : input.link_target});
-  }
-  return tree;
-}
-
-// Returns as many arguments as `arguments`, with room for them. Equal placeholders let programs
-// share a process, so the room is rounded up.
-std::vector<std::string> make_placeholders(const std::vector<std::string>& arguments) {
-  constexpr size_t kSizeUnit = 256;
-  size_t total_size = 0;
-  for (const std::string& argument : arguments) total_size += argument.size();
-  std::vector<std::string> placeholders(arguments.size());
-  if (!arguments.empty()) placeholders.back().assign((total_size / kSizeUnit + 1) * kSizeUnit, ' ');
-  return placeholders;
-}
-
 }  // namespace
 
 TestProcess::TestProcess(const ProgramImage& image, runtime_api::Mode mode,
@@ -134,31 +103,6 @@ ActivityTimes TestProcess::get_memoizer_times() const {
   ActivityTimes times = memoizer_timer_.get_times();
   if (recovery_runner_) times.add_times(recovery_runner_->get_memoizer_times());
   return times;
-}
-
-SandboxOptions TestProcess::make_sandbox_options() const {
-  const Manifest& manifest = image_.get_manifest();
-  SandboxOptions options{.command = make_placeholders(arguments_),
-                         .readable_paths = image_.get_readable_paths(),
-                         .working_directory = image_.get_input_directory(),
-                         .permits_debugger = mode_ == runtime_api::Mode::kDebug};
-  options.command.insert(options.command.begin(),
-                         fmt::format("{}{}", kImagePath, image_.get_executable_name()));
-
-  std::map<std::string, std::string> variables = manifest.environment;
-  variables.emplace("HOME", runtime_api::kWorkingDirectoryLink);
-  for (const char* name : {"TMPDIR", "TEST_TMPDIR"}) variables.emplace(name, "/tmp");
-  variables[runtime_api::kControlVariable] = "1";
-  variables["GLIBC_TUNABLES"] = kGlibcTunables;
-  variables["LD_BIND_NOW"] = "1";
-  variables["LD_LIBRARY_PATH"] = fmt::format("{}lib", kImagePath);
-  for (const std::string& name : manifest.child_executable_names) {
-    variables["LD_PRELOAD"] += fmt::format("{}lib/{}:", kImagePath, name);
-  }
-  for (const auto& [name, value] : variables) {
-    options.environment.push_back(fmt::format("{}={}", name, value));
-  }
-  return options;
 }
 
 void TestProcess::wait_or_fail(std::span<pollfd> sources) {
@@ -202,7 +146,7 @@ pid_t TestProcess::start_process() {
     if (mode_ != runtime_api::Mode::kDebug) set_transfer_timeouts(socket_.get());
     const FileDescriptor null_device = open_file("/dev/null", O_RDWR);
     const FileDescriptor image = open_file(image_.get_directory(), O_PATH);
-    SandboxOptions options = make_sandbox_options();
+    SandboxOptions options = make_sandbox_options(image_, mode_, arguments_);
     options.descriptors = {{STDIN_FILENO, null_device.get()},
                            {STDOUT_FILENO, null_device.get()},
                            {STDERR_FILENO, null_device.get()},
@@ -235,7 +179,7 @@ pid_t TestProcess::start_process() {
 }
 
 std::string TestProcess::make_start_key() const {
-  SandboxOptions options = make_sandbox_options();
+  SandboxOptions options = make_sandbox_options(image_, mode_, arguments_);
   // A manifest is the one canonical encoding of the settings.
   Manifest manifest = image_.get_manifest();
   manifest.arguments = std::move(options.command);
@@ -244,34 +188,6 @@ std::string TestProcess::make_start_key() const {
       "{} {} {} {} {} {} {} {}", image_.get_directory().string(), static_cast<int>(mode_),
       is_long_test_, fmt::join(death_rules_.expected_sites, ","), death_rules_.hidden_site,
       death_rules_.has_store_steps, options.working_directory.string(), encode_manifest(manifest));
-}
-
-bool ignores_memoization_cost() { return std::getenv("HEDDLE_IGNORE_MEMOIZATION_COST") != nullptr; }
-
-bool TestProcess::send_configuration() const {
-  const Manifest& manifest = image_.get_manifest();
-  const int memoizer_count =
-      (manifest.monitored_code.empty() ? 1 : 2) * (manifest.settings.has_crash_faults() ? 2 : 1);
-  const runtime_api::Configuration configuration{
-      mode_,
-      manifest.settings,
-      describe_input_tree(manifest),
-      get_job_memory_budget_bytes() / memoizer_count,
-      !manifest.accepted_code.empty() || std::ranges::any_of(manifest.suppressions, is_race_rule),
-      manifest.accepted_code,
-      is_long_test_,
-      manifest.fault_free_code,
-      manifest.monitored_code.empty(),
-      death_rules_,
-      ignores_memoization_cost()};
-  if (!runtime_api::send_message(socket_.get(), configuration)) return false;
-  if (!runtime_api::is_monitor_mode(mode_)) return true;
-  std::vector<runtime_api::MonitoredModule> modules;
-  modules.reserve(manifest.monitored_code.size());
-  for (const MonitoredCode& code : manifest.monitored_code) {
-    modules.push_back({code.library_name, code.boundaries});
-  }
-  return runtime_api::send_message(socket_.get(), modules);
 }
 
 bool TestProcess::begin_session() {
@@ -292,7 +208,8 @@ bool TestProcess::begin_session() {
       start_process();
     }
   }
-  is_configured_ = is_configured_ || send_configuration();
+  is_configured_ = is_configured_ || send_configuration(socket_.get(), image_.get_manifest(), mode_,
+                                                        is_long_test_, death_rules_);
   const runtime_api::Session session{arguments_, shared_cache_descriptor_ >= 0, watched_addresses_,
                                      has_slow_time_, max_snapshot_step_};
   const runtime_api::DescriptorMessage descriptor(shared_cache_descriptor_);

@@ -1,4 +1,4 @@
-// The executor's end of the protocol in control/messages.h.
+// The executor's end of the protocol in runtime_api/messages.h.
 #pragma once
 
 #include <poll.h>
@@ -16,9 +16,6 @@
 #include "runtime_api/messages.h"
 
 namespace heddle {
-
-// Whether HEDDLE_IGNORE_MEMOIZATION_COST is set, with which tests keep CPU times from deciding.
-bool ignores_memoization_cost();
 
 class RecoveryRunner;
 
@@ -71,7 +68,6 @@ class TestProcess {
   std::vector<runtime_api::ScheduleResult> run_starts(const runtime_api::BatchRequest& request);
   // `root` is the result under the default rules, or null if it has not run.
   ProgramImage::TimeScale choose_time_scale(const runtime_api::ScheduleResult* root);
-  SandboxOptions make_sandbox_options() const;
   std::vector<runtime_api::ScheduleResult> run_on_fitting_snapshot(
       const runtime_api::BatchRequest& request);
   void move_snapshot(uint32_t first_fault_step);
@@ -82,7 +78,6 @@ class TestProcess {
   // Returns whether the rules differ from those of the session.
   bool update_death_rules();
   std::string make_start_key() const;
-  bool send_configuration() const;
   bool begin_session();
   void require_session();
   bool end_session();

@@ -4,13 +4,6 @@
 
 namespace heddle::runtime {
 
-// For a thread other than main.
-AddressRange get_static_tls_range(ThreadId thread);
-AddressRange get_main_tls_range();
-
-// Stores the virtual ID of `thread` in glibc's thread descriptor.
-void set_kernel_thread_id(uint64_t descriptor, ThreadId thread);
-
 // Makes a step that creates a thread of the kernel model, which takes no signal.
 ThreadId create_kernel_thread(ThreadRole role, void* (*routine)(void*), void* argument);
 

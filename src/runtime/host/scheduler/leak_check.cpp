@@ -4,7 +4,7 @@
 
 #include "runtime/guest/kernel/core/held_pointers.h"
 #include "runtime/guest/state.h"
-#include "runtime/guest/sync/threads.h"
+#include "runtime/guest/sync/thread_descriptor.h"
 #include "runtime/host/scheduler/schedule_state.h"
 #include "runtime/host/support/modules.h"
 #include "runtime/host/support/program_objects.h"

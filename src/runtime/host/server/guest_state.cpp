@@ -8,7 +8,7 @@
 #include "runtime/guest/heap/block_pool.h"
 #include "runtime/guest/kernel/core/kernel_process.h"
 #include "runtime/guest/state.h"
-#include "runtime/guest/sync/threads.h"
+#include "runtime/guest/sync/thread_descriptor.h"
 #include "runtime/host/machine/native/mapping_addresses.h"
 #include "runtime/host/support/hash.h"
 #include "runtime/host/support/program_objects.h"
