@@ -1,4 +1,4 @@
-// Makes a suite of the tests that CTest knows. docs/users/suite-file.md lists the properties.
+// Makes a suite of the tests that CTest knows. docs/users/cmake.md lists the properties.
 #pragma once
 
 #include "frontend/suite/suite.h"
