@@ -23,8 +23,8 @@ per schedule, with the share of the program's work that was executed:
 | `log_append_1` | 10.8, 10% | 11.0, 10% | |
 | `lease_table_1` | 31.6, 60% | 31.9, 60% | |
 
-That version stopped a partner at its first child that missed, and ran one costly segment to find that out. By the
-time the child was skipped, the following orders were evicted. A partly finished partner saves nothing, since its
+That version stopped a peer at its first child that missed, and ran one costly segment to find that out. By the
+time the child was skipped, the following orders were evicted. A partly finished peer saves nothing, since its
 remaining schedules need all the same segments. Now up to six children wait and are retried, and a miss is predicted
 from the last one at the same place in the code. With four processes for 90 s the first four programs cost 8.7, 5.9,
 11.6 and 5.9 core-ms; the first version cost 13.3, 6.7, 13.7 and 6.7 with six processes for 100 s.

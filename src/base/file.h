@@ -11,7 +11,7 @@
 
 namespace heddle {
 
-// Throws "cannot ACTION: strerror(errno)". The code is kInvalidInput if errno blames the path
+// Throws "cannot ACTION: strerror(errno)". The code is kInvalidInput if errno is about the path
 // (ENOENT, EACCES, EISDIR and the like), else kUnavailable.
 [[noreturn]] void throw_system_error(std::string_view action);
 

@@ -53,7 +53,7 @@ def test_block_of_another_size_moves_no_address(client, tmp_path):
     assert list_exit_codes(client, tmp_path, source) == {0}
 
 
-def test_donated_block_changes_no_other_address(client, tmp_path):
+def test_transferred_block_changes_no_other_address(client, tmp_path):
     source = """static void* volatile freed_block;
       static void free_block(void) { free(freed_block); }
       int main(void) {
@@ -62,16 +62,16 @@ def test_donated_block_changes_no_other_address(client, tmp_path):
         const intptr_t stride = (char*)freed_block - blocks[0];
         RUN_THREADS(free_block);
         blocks[1] = malloc(200);
-        const int is_donated = blocks[1] == freed_block;
+        const int is_transferred = blocks[1] == freed_block;
         end_step();
         blocks[2] = malloc(200);
         assert(blocks[2] == blocks[0] + 3 * stride || blocks[2] == freed_block);
-        return is_donated;
+        return is_transferred;
       }"""
     assert list_exit_codes(client, tmp_path, source) == {0, 1}
 
 
-def test_temporary_does_not_use_up_a_donated_block(client, tmp_path):
+def test_temporary_does_not_use_up_a_transferred_block(client, tmp_path):
     source = """static void* volatile freed_block;
       static void free_block(void) { free(freed_block); }
       int main(void) {
@@ -85,7 +85,7 @@ def test_temporary_does_not_use_up_a_donated_block(client, tmp_path):
     assert list_exit_codes(client, tmp_path, source) == {0, 1}
 
 
-def test_donated_blocks_of_one_step_are_not_one_segment_each(client, tmp_path):
+def test_transferred_blocks_of_one_step_are_not_one_segment_each(client, tmp_path):
     source = """static void* volatile blocks[2][kCount];
       static void replace_container(void) {
         fill_container(blocks[0], kCount, 48);
@@ -94,14 +94,14 @@ def test_donated_blocks_of_one_step_are_not_one_segment_each(client, tmp_path):
       }
       int main(void) {
         RUN_THREADS(replace_container);
-        // Only a segment with few allocations is offered a donor, for the rest of its step.
+        // Only a segment with few allocations is offered a source thread, for the rest of its step.
         blocks[1][0] = malloc(48);
         atomic_thread_fence(memory_order_acquire);
         fill_container(blocks[1] + 1, kCount - 1, 48);
-        int donated_count = 0;
+        int transferred_count = 0;
         for (int index = 0; index < kCount * kCount; ++index)
-          donated_count += blocks[1][index / kCount] == blocks[0][index % kCount];
-        return donated_count;
+          transferred_count += blocks[1][index / kCount] == blocks[0][index % kCount];
+        return transferred_count;
       }"""
     assert list_exit_codes(client, tmp_path, source) == {0, 100}
     [miss_count] = read_profile_column(tmp_path, "misses")
@@ -194,19 +194,19 @@ def test_aligned_blocks_of_a_page_or_more_are_reused_and_checked(client):
     assert [bug["kind"] for bug in program["bugs"]] == ["use_after_free"]
 
 
-def test_block_that_a_donated_one_has_replaced_has_no_stale_red_zone(client, tmp_path):
+def test_block_that_a_transferred_one_has_replaced_has_no_stale_red_zone(client, tmp_path):
     source = """static void* volatile freed_block;
       static void free_block(void) { free(freed_block); }
       int main(void) {
         freed_block = malloc(40000);
         RUN_THREADS(free_block);
         char* volatile block = malloc(40000);
-        const int is_donated = block == freed_block;
+        const int is_transferred = block == freed_block;
         end_step();
         free(block);
         block = malloc(40900);
         block[40100] = 1;
-        return is_donated;
+        return is_transferred;
       }"""
     assert list_exit_codes(client, tmp_path, source) == {0, 1}
 

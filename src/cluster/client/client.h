@@ -45,7 +45,7 @@ struct ResumeOptions {
   std::optional<int64_t> deadline_ms;
   std::optional<uint32_t> max_slots;
   std::optional<uint32_t> max_switches;  // For the programs that have this limit.
-  // Their chunks are set aside for good, and other workers repeat those ranges.
+  // Their chunks are set aside permanently, and other workers repeat those ranges.
   std::vector<std::string> excluded_workers;
 };
 

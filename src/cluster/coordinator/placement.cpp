@@ -87,8 +87,8 @@ class SlotPlacer {
     std::tuple<double, double> get_priority_key() const {
       return {slot_count / weight, service_ms};
     }
-    // Lower means better able to give up a slot.
-    std::tuple<double, double> get_donor_key() const {
+    // A lower key loses a slot first.
+    std::tuple<double, double> get_source_key() const {
       return {(1 - slot_count) / weight, -service_ms};
     }
   };
@@ -256,25 +256,26 @@ class SlotPlacer {
         });
   }
 
-  std::optional<size_t> find_donor_program(size_t run_index) const {
+  std::optional<size_t> find_source_program(size_t run_index) const {
     return find_best_index(
         programs_.size(),
         [&](size_t index) {
           return programs_[index].run_index == run_index && program_shares_[index].slot_count > 0;
         },
         [&](size_t index) {
-          return std::pair(-int64_t{programs_[index].rank}, program_shares_[index].get_donor_key());
+          return std::pair(-int64_t{programs_[index].rank},
+                           program_shares_[index].get_source_key());
         });
   }
 
   // Moves the slot that loses least. Returns false if none can move. Successive short runs get the
-  // same slots, whose workers may have their files, from any program of the donor's run and rank.
-  bool transfer_slot(size_t donor_index, size_t target_index) {
-    const PlacementProgram& donor = programs_[donor_index];
+  // same slots, whose workers may have their files, from any program of the source's run and rank.
+  bool transfer_slot(size_t source_index, size_t target_index) {
+    const PlacementProgram& source = programs_[source_index];
     const auto is_preferred = [&](const PlacementSlot& slot) {
       const PlacementProgram& program = programs_[*slot.program_index];
-      return slot.has_served_other_run && donor.run_index != programs_[target_index].run_index &&
-             program.run_index == donor.run_index && program.rank == donor.rank &&
+      return slot.has_served_other_run && source.run_index != programs_[target_index].run_index &&
+             program.run_index == source.run_index && program.rank == source.rank &&
              program_shares_[*slot.program_index].slot_count > 1;
     };
     const auto slot_index = find_best_index(
@@ -282,7 +283,7 @@ class SlotPlacer {
         [&](size_t index) {
           const PlacementSlot& slot = slots_[index];
           return slot.is_movable && slot.program_index &&
-                 (slot.program_index == donor_index || is_preferred(slot)) &&
+                 (slot.program_index == source_index || is_preferred(slot)) &&
                  !is_excluded(slot, target_index);
         },
         [&](size_t index) {
@@ -297,14 +298,15 @@ class SlotPlacer {
     return true;
   }
 
-  static bool is_starved(const Share& target, const Share& donor, int64_t time_slice_ms) {
+  static bool is_starved(const Share& target, const Share& source, int64_t time_slice_ms) {
     return target.slot_count == 0 &&
-           (donor.slot_count > 1 ||
-            donor.service_ms > 2 * target.service_ms + static_cast<double>(time_slice_ms));
+           (source.slot_count > 1 ||
+            source.service_ms > 2 * target.service_ms + static_cast<double>(time_slice_ms));
   }
 
-  static bool is_imbalanced(const Share& target, const Share& donor, double ratio) {
-    return ratio * (target.slot_count + 1) / target.weight <= (donor.slot_count - 1) / donor.weight;
+  static bool is_imbalanced(const Share& target, const Share& source, double ratio) {
+    return ratio * (target.slot_count + 1) / target.weight <=
+           (source.slot_count - 1) / source.weight;
   }
 
   // The most loaded program that an accepted run has, if that run may take busy slots.
@@ -315,33 +317,33 @@ class SlotPlacer {
     return target && !is_saturated(programs_[*target].run_index) ? target : std::nullopt;
   }
 
-  std::optional<size_t> find_donor_run(auto is_accepted_run) const {
+  std::optional<size_t> find_source_run(auto is_accepted_run) const {
     return find_best_index(
         runs_.size(),
         [&](size_t index) { return is_accepted_run(index) && run_shares_[index].slot_count > 0; },
         [&](size_t index) {
-          return std::pair(team_shares_[team_indexes_[index]].get_donor_key(),
-                           run_shares_[index].get_donor_key());
+          return std::pair(team_shares_[team_indexes_[index]].get_source_key(),
+                           run_shares_[index].get_source_key());
         });
   }
 
   // The shares are those of two teams or of two runs.
-  bool transfer_slot_if_unfair(size_t donor_run_index, const Share& donor_share,
+  bool transfer_slot_if_unfair(size_t source_run_index, const Share& source_share,
                                size_t target_index, const Share& share) {
     const int64_t time_slice_ms = runs_[programs_[target_index].run_index].time_slice_ms / 10;
-    return (is_starved(share, donor_share, time_slice_ms) ||
-            is_imbalanced(share, donor_share, 1)) &&
-           transfer_slot(*find_donor_program(donor_run_index), target_index);
+    return (is_starved(share, source_share, time_slice_ms) ||
+            is_imbalanced(share, source_share, 1)) &&
+           transfer_slot(*find_source_program(source_run_index), target_index);
   }
 
   bool move_slot_between_teams() {
     const auto target = find_preempting_program([](size_t) { return true; });
     if (!target) return false;
     const size_t team_index = team_indexes_[programs_[*target].run_index];
-    const auto donor =
-        find_donor_run([&](size_t index) { return team_indexes_[index] != team_index; });
-    return donor && transfer_slot_if_unfair(*donor, team_shares_[team_indexes_[*donor]], *target,
-                                            team_shares_[team_index]);
+    const auto source =
+        find_source_run([&](size_t index) { return team_indexes_[index] != team_index; });
+    return source && transfer_slot_if_unfair(*source, team_shares_[team_indexes_[*source]], *target,
+                                             team_shares_[team_index]);
   }
 
   bool move_slot_between_runs(size_t team_index) {
@@ -349,10 +351,10 @@ class SlotPlacer {
     const auto target = find_preempting_program(is_in_team);
     if (!target) return false;
     const size_t run_index = programs_[*target].run_index;
-    const auto donor =
-        find_donor_run([&](size_t index) { return index != run_index && is_in_team(index); });
-    return donor &&
-           transfer_slot_if_unfair(*donor, run_shares_[*donor], *target, run_shares_[run_index]);
+    const auto source =
+        find_source_run([&](size_t index) { return index != run_index && is_in_team(index); });
+    return source &&
+           transfer_slot_if_unfair(*source, run_shares_[*source], *target, run_shares_[run_index]);
   }
 
   bool move_slot_within_run(size_t run_index) {
@@ -362,26 +364,27 @@ class SlotPlacer {
           return programs_[index].run_index == run_index && has_unmet_demand(index);
         },
         [&](size_t index) { return get_program_priority_key(index); });
-    const auto donor = find_donor_program(run_index);
-    if (!target || !donor) return false;
-    if (programs_[*target].rank != programs_[*donor].rank) {
-      return programs_[*target].rank < programs_[*donor].rank && !is_nearly_finished(*target) &&
-             transfer_slot(*donor, *target);
+    const auto source = find_source_program(run_index);
+    if (!target || !source) return false;
+    if (programs_[*target].rank != programs_[*source].rank) {
+      return programs_[*target].rank < programs_[*source].rank && !is_nearly_finished(*target) &&
+             transfer_slot(*source, *target);
     }
     const Share& share = program_shares_[*target];
-    const Share& donor_share = program_shares_[*donor];
-    const bool is_donor_new = donor_share.service_ms <
-                              kTuning.placement.max_rebalanced_service_ms * donor_share.slot_count;
+    const Share& source_share = program_shares_[*source];
+    const bool is_source_new =
+        source_share.service_ms <
+        kTuning.placement.max_rebalanced_service_ms * source_share.slot_count;
     // A program keeps its only slot if it is the cheaper one, or will soon finish.
     const int64_t time_slice_ms = runs_[run_index].time_slice_ms;
     const bool may_yield =
-        donor_share.slot_count > 1 ||
-        programs_[*donor].order_ms >
+        source_share.slot_count > 1 ||
+        programs_[*source].order_ms >
             std::max(programs_[*target].order_ms, static_cast<double>(time_slice_ms));
-    return ((may_yield && is_starved(share, donor_share, time_slice_ms)) ||
-            (is_long(*target) && is_donor_new &&
-             is_imbalanced(share, donor_share, kTuning.placement.imbalance_ratio))) &&
-           transfer_slot(*donor, *target);
+    return ((may_yield && is_starved(share, source_share, time_slice_ms)) ||
+            (is_long(*target) && is_source_new &&
+             is_imbalanced(share, source_share, kTuning.placement.imbalance_ratio))) &&
+           transfer_slot(*source, *target);
   }
 
   const std::vector<PlacementRun>& runs_;

@@ -89,7 +89,7 @@ class GroupDrain::RunMove : public std::enable_shared_from_this<RunMove> {
     listing.epochs.resize(node.replicas->get_node_count());
     const auto add_page = [&listing, node](const v1::ListEntriesResponse& page,
                                            const Callback<>& on_added) {
-      // The first epoch is kept, since a later one would vouch for the earlier pages too.
+      // The first epoch is kept, since a later one would validate the earlier pages too.
       Epoch& epoch = listing.epochs[node.node_index];
       const Epoch page_epoch(page.epoch().begin(), page.epoch().end());
       if (epoch.empty()) epoch = page_epoch;

@@ -13,7 +13,7 @@ namespace heddle {
 // Run IDs are random, and a node keeps the ID of a deleted run, so two stores of one cluster are
 // related: they have a run in common. The first rule that applies decides:
 //
-//   1. A related peer whose own store is accepted vouches for this one.
+//   1. A related peer whose own store is accepted confirms this one.
 //   2. An unrelated peer that is established has had every run of its cluster, so this store is
 //      foreign. That also holds if the cluster has no run.
 //   3. Unchecked stores of another cluster are related too, so nothing else is decided before all

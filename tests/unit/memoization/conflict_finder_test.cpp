@@ -8,7 +8,7 @@
 #include <deque>
 #include <numeric>
 
-#include "runtime/host/machine/prediction/answer_table.h"
+#include "runtime/host/machine/prediction/response_table.h"
 #include "unit/memoization/random_sets.h"
 
 namespace heddle::runtime {

@@ -44,7 +44,7 @@ class RunAheadTest : public testing::Test {
       }
       ++miss_count;
       cached_order_ = get_order(prefix);
-      run_ahead_.advance_partners(prefix, {.preemption_count = 2}, kMissTickCount, thread_count_);
+      run_ahead_.advance_peers(prefix, {.preemption_count = 2}, kMissTickCount, thread_count_);
     }
     return miss_count;
   }

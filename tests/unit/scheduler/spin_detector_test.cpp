@@ -101,7 +101,7 @@ TEST_F(SpinDetectorTest, SpinnerThatHoldsAnAwaitedLockAdvances) {
   run_step(kLock, 1);
   EXPECT_EQ(arrive_at(kLoad), SpinState::kSpinningWithChanges);
   for (const uint64_t awaited : {kLoad.object, kLock.object}) {
-    spins_.advance_obstructing_threads([&](uint64_t address) { return address == awaited; }, true);
+    spins_.advance_blocking_spinners([&](uint64_t address) { return address == awaited; }, true);
     EXPECT_EQ(is_disabled(), awaited != kLock.object);
   }
 }

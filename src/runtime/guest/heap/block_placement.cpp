@@ -70,7 +70,7 @@ bool is_shared_block(uint64_t block) {
 
 bool is_reuse_suspended(const ThreadHeap& heap) {
   return guest_process.heap.is_reuse_suspended ||
-         heap.donor.number == current_thread_id + uint64_t{1};
+         heap.reuse_source.number == current_thread_id + uint64_t{1};
 }
 
 // Whether an allocation must skip the free `block` while reuse is suspended.
@@ -192,23 +192,24 @@ Placement place_own_block(ThreadHeap& heap, BlockDescriptor descriptor, uint32_t
   return {block, {.site = site}};
 }
 
-// Returns the shared block that `donor` has freed last, or 0.
-uint64_t take_donated_block(ThreadId donor, BlockDescriptor descriptor) {
-  if (const uint64_t block = take_released_block(donor, descriptor.size_class)) return block;
-  ThreadHeap& heap = get_guest_thread(donor).heap;
+// Returns the shared block that `source` has freed last, or 0.
+uint64_t take_transferred_block(ThreadId source, BlockDescriptor descriptor) {
+  if (const uint64_t block = take_released_block(source, descriptor.size_class)) return block;
+  ThreadHeap& heap = get_guest_thread(source).heap;
   return is_shared_block(heap.classes[descriptor.size_class].free_list)
              ? take_listed_block(heap, descriptor)
              : 0;
 }
 
-[[gnu::noinline]] Placement replace_by_donated_block(ThreadHeap& heap, BlockDescriptor descriptor,
-                                                     Placement placement) {
-  uint64_t donated_block = pop_block(heap.classes[descriptor.size_class].donated_list);
-  if (donated_block == 0) {
-    donated_block = take_donated_block(heap.donor.number - 1, descriptor);
-    if (donated_block == 0) return placement;
-    if (!std::exchange(heap.donor.is_acquired, true)) {
-      call_service(Service::kAcquireThread, nullptr, heap.donor.number - 1);
+[[gnu::noinline]] Placement replace_by_transferred_block(ThreadHeap& heap,
+                                                         BlockDescriptor descriptor,
+                                                         Placement placement) {
+  uint64_t transferred_block = pop_block(heap.classes[descriptor.size_class].transferred_list);
+  if (transferred_block == 0) {
+    transferred_block = take_transferred_block(heap.reuse_source.number - 1, descriptor);
+    if (transferred_block == 0) return placement;
+    if (!std::exchange(heap.reuse_source.is_acquired, true)) {
+      call_service(Service::kAcquireThread, nullptr, heap.reuse_source.number - 1);
     }
   }
   if (BlockHeader& header = get_header(placement.block);
@@ -221,7 +222,7 @@ uint64_t take_donated_block(ThreadId donor, BlockDescriptor descriptor) {
     store_fields(header.descriptor, descriptor);
   }
   placement.origin.replaced_block = placement.block;
-  return {donated_block, placement.origin};
+  return {transferred_block, placement.origin};
 }
 
 void release_program_block(ThreadId thread, uint64_t block, BlockDescriptor descriptor,
@@ -268,11 +269,12 @@ void add_unpooled_free_blocks(uint64_t list, struct mallinfo2& statistics) {
                                                       uint64_t temporary) {
   ThreadHeap& heap = get_guest_thread().heap;
   const Placement placement = place_own_block(heap, descriptor, site, temporary);
-  if (heap.donor.number != 0 && heap.donor.number != current_thread_id + uint64_t{1}) [[unlikely]] {
-    return replace_by_donated_block(heap, descriptor, placement);
+  if (heap.reuse_source.number != 0 && heap.reuse_source.number != current_thread_id + uint64_t{1})
+      [[unlikely]] {
+    return replace_by_transferred_block(heap, descriptor, placement);
   }
-  uint64_t& donated_list = heap.classes[descriptor.size_class].donated_list;
-  if (donated_list != 0) donated_list = 0;
+  uint64_t& transferred_list = heap.classes[descriptor.size_class].transferred_list;
+  if (transferred_list != 0) transferred_list = 0;
   return placement;
 }
 
@@ -281,7 +283,7 @@ uint64_t try_place_small_block(uint32_t size_class, uint32_t site, uint64_t temp
   const ThreadId thread = current_thread_id;
   const ThreadHeap& heap = get_guest_thread(thread).heap;
   const SizeClassState& state = heap.classes[size_class];
-  if ((heap.donor.number | state.donated_list) != 0) return 0;
+  if ((heap.reuse_source.number | state.transferred_list) != 0) return 0;
   if (temporary != 0) return take_temporary_block(thread, size_class, temporary);
   if (guest_process.heap.is_reuse_suspended || state.pending_free_count != 0 ||
       (!is_bulk_site(heap, site) && state.free_list != 0)) {
@@ -306,9 +308,9 @@ Placement place_libc_block(BlockDescriptor descriptor) {
     return push_block(heap.libc_free_lists[descriptor.size_class], block);
   }
   if (origin.replaced_block != 0) {
-    // Within the deviation's step, the next allocation gets the donated block again.
-    if (heap.donor.number != 0 && !descriptor.was_shared) {
-      push_block(heap.classes[descriptor.size_class].donated_list, block);
+    // Within the deviation's step, the next allocation gets the transferred block again.
+    if (heap.reuse_source.number != 0 && !descriptor.was_shared) {
+      push_block(heap.classes[descriptor.size_class].transferred_list, block);
     }
     block = origin.replaced_block;
     store_fields(get_header(block).descriptor, descriptor);

@@ -25,8 +25,8 @@ struct BlockOrigin {
   uint64_t site : kSiteBitCount;
   uint64_t is_from_list : 1;
   uint64_t is_moved : 1;  // realloc has moved it needlessly.
-  // For a donor's block, the one that the allocation gets without that deviation, or else 0. It is
-  // set aside and freed in place of this one, so that the deviation changes no other address.
+  // For another thread's block, the one that the allocation gets without that deviation, or else 0.
+  // It is set aside and freed in place of this one, so that the deviation changes no other address.
   uint64_t replaced_block : 48;
 };
 

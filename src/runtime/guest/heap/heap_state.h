@@ -12,7 +12,7 @@ using FreeLists = std::array<uint64_t, kSizeClassCount>;  // The first block of 
 
 struct SizeClassState {
   uint64_t free_list;
-  uint64_t donated_list;  // Of other threads' blocks that were freed in the step that got them.
+  uint64_t transferred_list;  // Of other threads' blocks that were freed in the step that got them.
   // The frees that allocations have not yet undone. Only those of containers exceed
   // HeapActivity::kMaxSingleBlockCount, by 1.
   uint8_t pending_free_count;
@@ -23,10 +23,10 @@ struct SizeClassState {
 
 struct ThreadHeap {
   // The host sets it for the length of one step.
-  struct Donor {
-    uint32_t number;   // 0, or 1 + the donor of host/model/heap_reuse.h.
-    bool is_acquired;  // The donor takes no step meanwhile, so its clock is acquired only once.
-  } donor;
+  struct ReuseSource {
+    uint32_t number;   // 0, or 1 + the source thread of host/model/heap_reuse.h.
+    bool is_acquired;  // The source takes no step meanwhile, so its clock is acquired only once.
+  } reuse_source;
   // The used parts of the thread's slots of kHeaps, kLibcHeaps and kHugePageHeaps.
   uint64_t unpooled_bytes;
   uint64_t pooled_mebibyte_count;

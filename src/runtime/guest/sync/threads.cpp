@@ -187,7 +187,7 @@ void clear_recycled_thread(ThreadId id) {
   for (SizeClassState& state : heap.classes)
     state = {.created_slot_count = state.created_slot_count};
   clear_bytes(&heap.libc_free_lists, sizeof heap.libc_free_lists);
-  heap.donor = {};
+  heap.reuse_source = {};
   heap.unmapped_pages = {};
   heap.cached_large_bytes = 0;
 }

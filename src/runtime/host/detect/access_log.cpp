@@ -13,7 +13,7 @@ constexpr size_t kItemPrefetchDistance = 8;
 // Between most consecutive items of a thread.
 constexpr uint32_t kMaxTimeIncrement = 4;
 // From this many items on, the result for a range is worth a slot of the table.
-constexpr uint32_t kMinRememberedItemCount = 4;
+constexpr uint32_t kMinCachedItemCount = 4;
 // In the unit of get_filter_weight.
 constexpr uint64_t kItemComparisonCost = 8;
 constexpr uint64_t kPageComparisonCost = 4;
@@ -233,9 +233,9 @@ void AccessLog::check_closed_batch() {
     unordered_.comparison_cost += closed_.weight;
     update_histories();
     for (const Item& item : batch) {
-      const Viewpoint viewpoint{closed_.thread, item.time - 1, closed_.clock};
+      const ObservationPoint observation_point{closed_.thread, item.time - 1, closed_.clock};
       item.for_each_part([&](std::span<const PageAccess> accesses) {
-        histories_.check_accesses(viewpoint, accesses);
+        histories_.check_accesses(observation_point, accesses);
       });
     }
   }
@@ -244,7 +244,7 @@ void AccessLog::check_closed_batch() {
 
 uint64_t AccessLog::count_failures() {
   std::erase_if(suspects_, std::cref(is_ignored_));
-  return suspects_.size() + excused_count_ + histories_.get_excused_count();
+  return suspects_.size() + fenced_conflict_count_ + histories_.get_fenced_conflict_count();
 }
 
 void AccessLog::update_histories() {
@@ -307,11 +307,11 @@ bool AccessLog::build_union() {
 }
 
 inline bool AccessLog::has_passed(const Range& range) {
-  return range.end - range.begin >= kMinRememberedItemCount && passed_checks_[range.key] != 0;
+  return range.end - range.begin >= kMinCachedItemCount && passed_checks_[range.key] != 0;
 }
 
 inline void AccessLog::record_passed_range(const Range& range) {
-  if (range.end - range.begin >= kMinRememberedItemCount) passed_checks_[range.key] = 1;
+  if (range.end - range.begin >= kMinCachedItemCount) passed_checks_[range.key] = 1;
 }
 
 bool AccessLog::compare_with_ranges(std::span<const Item> batch) {
@@ -396,7 +396,7 @@ bool AccessLog::compare_with_candidates(std::span<const Item> batch, uint64_t ma
 
 inline AccessLog::Range AccessLog::make_range(const Item* items, uint32_t begin,
                                               uint32_t end) const {
-  if (end - begin < kMinRememberedItemCount) return {items, begin, end};
+  if (end - begin < kMinCachedItemCount) return {items, begin, end};
   const ContentHash key =
       chain_hashes(closed_.hash_sum, items[end - 1].hash_sum - items[begin - 1].hash_sum);
   passed_checks_.prefetch_result(key);
@@ -407,7 +407,7 @@ inline AccessLog::Range AccessLog::make_range(const Item* items, uint32_t begin,
 void AccessLog::divide_range(const Range& range) {
   for (uint32_t begin = range.begin, end = 0; begin < range.end; begin = end) {
     const uint32_t size = std::min(begin & -begin, std::bit_floor(range.end - begin));
-    end = std::min<uint32_t>(range.end, align_up(begin + size, kMinRememberedItemCount));
+    end = std::min<uint32_t>(range.end, align_up(begin + size, kMinCachedItemCount));
     blocks_.push_back({make_range(range.items, begin, end)});
   }
 }
@@ -440,7 +440,7 @@ void AccessLog::compare_items(const Item& item, const Item& earlier) {
       happens_before_.has_observed({closed_.thread, item.time - 1, closed_.clock},
                                    earlier.fenced_write)) {
     suspects_.resize(suspect_count);
-    ++excused_count_;
+    ++fenced_conflict_count_;
   }
 }
 
@@ -475,9 +475,9 @@ void AccessLog::compare_bulk_accesses(const BulkAccesses& left, const BulkAccess
     if ((*other)->get_region() != region) continue;
     const uint64_t pages = (own->get_pages(AccessKind::kWrite) & (*other)->get_all_pages()) |
                            (own->get_all_pages() & (*other)->get_pages(AccessKind::kWrite));
-    const bool is_remembered = std::popcount(pages) > kMaxComparedPageCount;
+    const bool is_cached = std::popcount(pages) > kMaxComparedPageCount;
     const ContentHash key = own->get_hash() + (*other)->get_hash();
-    if (is_remembered && passed_checks_[key] != 0) continue;
+    if (is_cached && passed_checks_[key] != 0) continue;
     const size_t suspect_count = suspects_.size();
     comparison_cost_ += kItemComparisonCost * std::popcount(pages);
     for_each_page(region, pages, [&](uint64_t page) {
@@ -488,7 +488,7 @@ void AccessLog::compare_bulk_accesses(const BulkAccesses& left, const BulkAccess
         }
       }
     });
-    if (is_remembered && suspects_.size() == suspect_count) passed_checks_[key] = 1;
+    if (is_cached && suspects_.size() == suspect_count) passed_checks_[key] = 1;
   }
 }
 

@@ -185,9 +185,9 @@ class AccessLog {
   ConflictingBytes batch_union_;
   UnorderedAccesses unordered_{};
   ConflictingBytes unordered_union_;
-  uint64_t comparison_cost_ = 0;  // As a weight, since the last rollback or update_histories.
-  uint64_t excused_count_ = 0;    // As in PageHistories.
-  ResultTable passed_checks_;     // By the hashes of both sides.
+  uint64_t comparison_cost_ = 0;        // As a weight, since the last rollback or update_histories.
+  uint64_t fenced_conflict_count_ = 0;  // As in PageHistories.
+  ResultTable passed_checks_;           // By the hashes of both sides.
 };
 
 }  // namespace heddle::runtime

@@ -111,9 +111,9 @@ class Detector {
   }
   // The new process `child` inherits the selected one's invalid memory, and none of its accesses.
   void copy_process(ProcessId child);
-  // The TLS of the ended thread `donor` is live again until `successor` ends.
-  void transfer_tls(ThreadId donor, ThreadId successor) {
-    undo_log_.modify(areas_[donor]).tls_successor = successor;
+  // The TLS of the ended thread `predecessor` is live again until `successor` ends.
+  void transfer_tls(ThreadId predecessor, ThreadId successor) {
+    undo_log_.modify(areas_[predecessor]).tls_successor = successor;
   }
 
   // The program's ThreadSanitizer annotations. While a thread's depth is positive, its plain reads

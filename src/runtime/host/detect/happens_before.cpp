@@ -93,16 +93,18 @@ FencedWriteId HappensBefore::link_fenced_write(FencedWriteId previous, ThreadId 
   return write;
 }
 
-bool HappensBefore::has_observed(const Viewpoint& viewpoint, FencedWriteId write) const {
+bool HappensBefore::has_observed(const ObservationPoint& observation_point,
+                                 FencedWriteId write) const {
   if (write == 0 ||
-      !viewpoint.is_after(fenced_writes_[write].thread, fenced_writes_[write].fence_time)) {
+      !observation_point.is_after(fenced_writes_[write].thread, fenced_writes_[write].fence_time)) {
     return false;
   }
   for (; write != 0; write = fenced_writes_[write].successor) {
     for (const Reader* reader = fenced_writes_[write].readers; reader != nullptr;
          reader = reader->next) {
-      const bool is_later = reader->thread == viewpoint.thread && reader->time > viewpoint.time;
-      if (!is_later && viewpoint.is_after(reader->thread, reader->time)) return true;
+      const bool is_later =
+          reader->thread == observation_point.thread && reader->time > observation_point.time;
+      if (!is_later && observation_point.is_after(reader->thread, reader->time)) return true;
     }
   }
   return false;

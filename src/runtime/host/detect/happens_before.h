@@ -62,7 +62,7 @@ constexpr bool is_release_order(int order) { return order >= __ATOMIC_RELEASE; }
 using FencedWriteId = uint32_t;
 
 // The accesses that happen before one point in a thread. It stays valid while the thread goes on.
-struct Viewpoint {
+struct ObservationPoint {
   ThreadId thread;
   uint32_t time;  // The thread's own accesses up to this time precede the point.
   VectorClock clock;
@@ -96,7 +96,7 @@ class HappensBefore {
   bool has_observed(ThreadId thread, FencedWriteId write) const {
     return has_observed({thread, UINT32_MAX, get_clock(thread)}, write);
   }
-  bool has_observed(const Viewpoint& viewpoint, FencedWriteId write) const;
+  bool has_observed(const ObservationPoint& observation_point, FencedWriteId write) const;
 
   // Calls `function` while `thread` has its earlier clock `clock` again.
   void call_with_clock(ThreadId thread, VectorClock clock, auto function) {

@@ -2,7 +2,7 @@
 
 namespace heddle::runtime {
 
-void PageHistories::check_accesses(const Viewpoint& viewpoint,
+void PageHistories::check_accesses(const ObservationPoint& observation_point,
                                    std::span<const PageAccess> accesses) {
   // Where accesses of `gap_kind` are known not to race with a run.
   PageRange gap;
@@ -14,13 +14,13 @@ void PageHistories::check_accesses(const Viewpoint& viewpoint,
         access.kind == gap_kind && gap.contains(pages.begin) && pages.end <= gap.end;
     if (!is_in_gap && (access.page_count > 1 || runs_.may_contain(access.page))) {
       const size_t suspect_count = suspects_.size();
-      gap = runs_.find_conflicts(viewpoint, gap_kind = access.kind, pages, suspects_);
+      gap = runs_.find_conflicts(observation_point, gap_kind = access.kind, pages, suspects_);
       for (PageGranules& suspect : std::span(suspects_).subspan(suspect_count)) {
         suspect.granules = get_granules(access.bytes);
       }
     }
     pages_with_records_.for_each_member(
-        pages, [&](uint64_t page) { check_page(viewpoint, page, access); });
+        pages, [&](uint64_t page) { check_page(observation_point, page, access); });
   }
 }
 
@@ -50,7 +50,7 @@ Granules PageHistories::find_accessed_granules(uint64_t page) const {
   return granules;
 }
 
-void PageHistories::check_page(const Viewpoint& viewpoint, uint64_t page,
+void PageHistories::check_page(const ObservationPoint& observation_point, uint64_t page,
                                const PageAccess& access) {
   const PageRecord& record = records_[page];
   const Outline outline = Outline::enclose_bytes(access.bytes);
@@ -63,15 +63,15 @@ void PageHistories::check_page(const Viewpoint& viewpoint, uint64_t page,
     }
     for (const History& history : list.get_histories()) {
       if (!history.outline.intersects(outline) ||
-          viewpoint.is_after(history.thread, history.newest_time)) {
+          observation_point.is_after(history.thread, history.newest_time)) {
         continue;
       }
       for (const HistoryEntry* entry = history.newest;
-           entry != nullptr && !viewpoint.is_after(history.thread, entry->time);
+           entry != nullptr && !observation_point.is_after(history.thread, entry->time);
            entry = entry->older) {
         if (!entry->bytes.intersects(access.bytes)) continue;
-        if (happens_before_.has_observed(viewpoint, entry->fenced_write)) {
-          ++excused_count_;
+        if (happens_before_.has_observed(observation_point, entry->fenced_write)) {
+          ++fenced_conflict_count_;
         } else {
           conflicts |= get_granules(entry->bytes) & get_granules(access.bytes);
           // Otherwise each step of a long accepted race would walk all earlier ones.

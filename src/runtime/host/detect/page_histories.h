@@ -21,14 +21,15 @@ class PageHistories {
         runs_(undo_log) {}
 
   // These two ignore an access that is no read or write. The first appends to `suspects`.
-  void check_accesses(const Viewpoint& viewpoint, std::span<const PageAccess> accesses);
+  void check_accesses(const ObservationPoint& observation_point,
+                      std::span<const PageAccess> accesses);
   // The masks must outlive the schedule. The times of one thread must not decrease.
   void record_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
 
   // Returns the granules that have a recorded access.
   Granules find_accessed_granules(uint64_t page) const;
-  // How many unordered conflicts HappensBefore::has_observed has excused.
-  uint64_t get_excused_count() const { return excused_count_; }
+  // How many unordered conflicts HappensBefore::has_observed has accepted.
+  uint64_t get_fenced_conflict_count() const { return fenced_conflict_count_; }
 
  private:
   static constexpr size_t kRecordedKindCount = 4;  // kRead to kAtomicWrite.
@@ -77,7 +78,8 @@ class PageHistories {
 
   using PageRecord = std::array<HistoryList, kRecordedKindCount>;
 
-  void check_page(const Viewpoint& viewpoint, uint64_t page, const PageAccess& access);
+  void check_page(const ObservationPoint& observation_point, uint64_t page,
+                  const PageAccess& access);
   void append_entry(PageRecord& record, const Accessor& accessor, const PageAccess& access);
 
   UndoLog& undo_log_;
@@ -86,7 +88,7 @@ class PageHistories {
   DensePageTable<PageRecord> records_;
   PageBitmap pages_with_records_;  // Of all schedules so far.
   RunHistory runs_;
-  uint64_t excused_count_ = 0;
+  uint64_t fenced_conflict_count_ = 0;
 };
 
 }  // namespace heddle::runtime

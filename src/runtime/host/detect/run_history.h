@@ -39,8 +39,8 @@ class RunHistory {
 
   // Appends to `conflicts` where the access races with a run. If it races with none, returns the
   // widest range around `pages` for which that holds as well; otherwise an empty range.
-  PageRange find_conflicts(const Viewpoint& viewpoint, AccessKind kind, PageRange pages,
-                           std::vector<PageGranules>& conflicts) const {
+  PageRange find_conflicts(const ObservationPoint& observation_point, AccessKind kind,
+                           PageRange pages, std::vector<PageGranules>& conflicts) const {
     PageRange gap = kPageFlags;
     const size_t conflict_count = conflicts.size();
     // Narrows the gap to exclude `other`. Returns false if that overlaps `pages`.
@@ -55,7 +55,8 @@ class RunHistory {
       return true;
     };
     const auto check_runs = [&](ThreadId other, const Run* run) {
-      for (; run != nullptr && !viewpoint.is_after(other, run->time) && !exclude_range(run->extent);
+      for (; run != nullptr && !observation_point.is_after(other, run->time) &&
+             !exclude_range(run->extent);
            run = run->older) {
         if (exclude_range(run->pages)) continue;
         conflicts.push_back(

@@ -2,19 +2,19 @@
 // freed blocks. Only a block that outlived the segment of its allocation counts, since no other
 // thread can have a stale pointer to any other.
 //
-// The index of a deviation is 1 + a thread, the donor; index 0 is the reuse of a pthread_t, which
+// The index of a deviation is 1 + the source thread; index 0 is the reuse of a pthread_t, which
 // pthread_create offers.
-// - If the donor is the running thread, reuse is suspended: from this step on, all threads take new
-//   blocks instead of their own. One such offer thus exposes every later stale pointer. A schedule
-//   has one before the first thread creation and one after it, since a long setup can use up the
-//   memory for new blocks.
-// - If it is another thread, the step's allocations take the blocks that the donor freed last. That
-//   makes each later segment that visits such a block new. A segment that allocates or frees many
-//   blocks therefore gets no such offer, and its own blocks are offered less often.
+// - If the source thread is the running thread, reuse is suspended: from this step on, all threads
+//   take new blocks instead of their own. One such offer thus exposes every later stale pointer. A
+//   schedule has one before the first thread creation and one after it, since a long setup can use
+//   up the memory for new blocks.
+// - If it is another thread, the step's allocations take the blocks that the source thread freed
+//   last. That makes each later segment that visits such a block new. A segment that allocates or
+//   frees many blocks therefore gets no such offer, and its own blocks are offered less often.
 //
 // A sample applies an index tentatively, so that must have no effect unless the step allocates. The
-// allocator itself therefore acquires the donor's clock. The clock of the free is not kept, so it
-// uses the present one, as an allocator that passes on blocks in batches would.
+// allocator itself therefore acquires the source thread's clock. The clock of the free is not kept,
+// so it uses the present one, as an allocator that passes on blocks in batches would.
 #pragma once
 
 #include <array>
@@ -65,15 +65,15 @@ class HeapReuse {
   };
 
   // The last two threads that freed a block of one size class, the last one first.
-  using RecentDonors = std::array<uint32_t, 2>;
+  using RecentSources = std::array<uint32_t, 2>;
 
   // The threads that have freed blocks in one kind of segment, and the offers of those blocks.
-  struct DonorTable {
+  struct SourceTable {
     std::array<ThreadState, kMaxThreadCount> threads;
-    std::array<RecentDonors, 64> donors_by_class;
+    std::array<RecentSources, 64> sources_by_class;
     uint64_t all_freed_classes;
 
-    std::optional<ThreadId> find_donor(ThreadId thread, uint64_t size_class) const;
+    std::optional<ThreadId> find_source(ThreadId thread, uint64_t size_class) const;
   };
 
   void begin_first_creation(ThreadId thread);
@@ -82,17 +82,17 @@ class HeapReuse {
   void add_activity(ThreadId thread, const HeapActivity& activity);
   void collect_offers(ThreadId thread, const HeapActivity& activity);
   void finish_relevant_step(ThreadId thread);
-  // Offers the donors of `classes` to `thread`, and returns the classes that have one.
-  uint64_t offer_donors(const DonorTable& table, ThreadId thread, uint64_t classes);
-  void update_donor(DonorTable& table, ThreadId thread, uint64_t reused_classes,
-                    uint64_t added_classes);
-  void count_offers(DonorTable& table, ThreadId thread, uint64_t classes);
-  // `value` is as in ThreadHeap::Donor::number.
-  void write_donor_number(ThreadId thread, uint64_t value) const;
+  // Offers the sources of `classes` to `thread`, and returns the classes that have one.
+  uint64_t offer_sources(const SourceTable& table, ThreadId thread, uint64_t classes);
+  void update_source(SourceTable& table, ThreadId thread, uint64_t reused_classes,
+                     uint64_t added_classes);
+  void count_offers(SourceTable& table, ThreadId thread, uint64_t classes);
+  // `value` is as in ThreadHeap::ReuseSource::number.
+  void write_source_number(ThreadId thread, uint64_t value) const;
 
   SyncState& sync_;
-  DonorTable single_frees_{};
-  DonorTable bulk_frees_{};  // Of segments with HeapActivity::is_bulk.
+  SourceTable single_frees_{};
+  SourceTable bulk_frees_{};  // Of segments with HeapActivity::is_bulk.
   uint64_t has_offered_suspension_ = 0;
 
   size_t deviation_count_ = 0;  // Of the step, at the end of begin_step or resume_step.

@@ -48,7 +48,7 @@ void ProcessMemory::copy_process(ProcessId child, ThreadId area) {
   processes_.fill_view(heddle_process_view);
   heddle_process_view.page_versions = versions_.data();
 
-  memory.lift_protections();
+  memory.remove_protections();
   std::vector<const SwitchedPage*> pages;
   for (const Version& version : versions_[processes_.get_selected()]) pages.push_back(version.page);
   std::ranges::reverse(pages);
@@ -66,7 +66,7 @@ void ProcessMemory::end_selected_process() {
   const ProcessId process = processes_.get_selected();
   processes_.end_process(process);
   SwitchableMemory& memory = machine_.get_switchable_memory();
-  memory.lift_protections();
+  memory.remove_protections();
   // Another process may get its stacks and heaps. So each that has not inherited them gets their
   // last version.
   for (ProcessId other : processes_.get_running_processes()) {
@@ -121,7 +121,7 @@ void ProcessMemory::store_lines(uint8_t* version, const uint8_t* bytes, uint64_t
 void ProcessMemory::switch_pages(ProcessId next) {
   if (!processes_.get_running_processes().contains(next)) return;
   SwitchableMemory& memory = machine_.get_switchable_memory();
-  memory.lift_protections();
+  memory.remove_protections();
   const UndoList<Version>& previous_versions = versions_[processes_.get_selected()];
   auto previous = previous_versions.begin();
   for (const auto& [page, next_bytes] : versions_[next]) {

@@ -33,7 +33,7 @@ class SwitchableMemory {
   virtual void end_tracking() = 0;
   // The next two functions are called only between these two, or from record_write. `child` is a
   // new copy of `selected`, or else equals it.
-  virtual void lift_protections() {}
+  virtual void remove_protections() {}
   virtual void restore_protections(ProcessId /*selected*/, ProcessId /*child*/) {}
   // Returns null if `page` is not mapped.
   virtual const uint8_t* read_page(uint64_t page) = 0;

@@ -47,7 +47,7 @@ bool LoopPolicy::advance_spinning_threads(bool is_limited) {
     }
     return false;
   };
-  return state_.spins.advance_obstructing_threads(is_awaited, is_limited);
+  return state_.spins.advance_blocking_spinners(is_awaited, is_limited);
 }
 
 // A condition wait locks its mutex without an arrival.

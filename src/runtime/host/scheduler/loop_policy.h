@@ -28,7 +28,7 @@ class LoopPolicy {
   bool is_making_progress() const;
   // If the previous thread has yielded, it may be waiting for a spinning one.
   void advance_spins_after_yield();
-  // As SpinDetector::advance_obstructing_threads.
+  // As SpinDetector::advance_blocking_spinners.
   bool advance_spinning_threads(bool is_limited);
   // The waits of `waiters` are about to end. Returns whether that has enabled a spinning thread.
   [[gnu::noinline]] bool resume_loops_before_relock(const ThreadSet& waiters);

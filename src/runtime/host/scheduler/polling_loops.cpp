@@ -130,8 +130,8 @@ bool PollingLoops::advance_loop(size_t index, const Step& step, bool is_kept_vis
   return !loop.is_extended;
 }
 
-uint64_t PollingLoops::count_uneventful_steps(uint32_t step, const UseCounts& use_counts,
-                                              bool makes_progress) const {
+uint64_t PollingLoops::count_fusible_steps(uint32_t step, const UseCounts& use_counts,
+                                           bool makes_progress) const {
   int64_t count = INT32_MAX;
   for (size_t index = makes_progress ? 1 : 0; index < loops_.size(); ++index) {
     const Loop& loop = loops_[index];

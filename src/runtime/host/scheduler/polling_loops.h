@@ -67,8 +67,8 @@ class PollingLoops {
 
   // Estimates how many steps from `step` on can poll the object with `use_counts` without a verdict
   // or a call of the LoopLocator.
-  uint64_t count_uneventful_steps(uint32_t step, const UseCounts& use_counts,
-                                  bool makes_progress) const;
+  uint64_t count_fusible_steps(uint32_t step, const UseCounts& use_counts,
+                               bool makes_progress) const;
 
   // The steps from `step` on repeat the last iteration, whose steps have polled the objects with
   // `use_counts` without a change. Has the effect of up to `max_count` such iterations if they only

@@ -17,7 +17,7 @@ std::optional<ThreadId> SliceExtensions::find_extended_thread(Choice choice) {
 void SliceExtensions::start_extension(ThreadId thread, uint32_t prefix_entry_count) {
   undo_log_.modify(state_);
   state_.extended.insert(thread);
-  state_.prepaid.insert(thread);
+  state_.with_free_preemption.insert(thread);
   state_.last_entry_count = prefix_entry_count;
   state_.last_thread = thread;
 }
@@ -48,7 +48,7 @@ void SliceExtensions::record_endless_loops(const ThreadSet& threads) {
   undo_log_.modify(state_);
   state_.endless = state_.endless | endless;
   state_.postponed = state_.postponed - endless;
-  state_.prepaid = state_.prepaid - endless;
+  state_.with_free_preemption = state_.with_free_preemption - endless;
 }
 
 void SliceExtensions::insert_children(uint32_t step, bool includes_polling_loops,

@@ -4,7 +4,7 @@
 //
 // An interrupted loop may be finite, even if another thread then stops it. So a schedule that
 // interrupts a thread has this deviation as a child at its first switch point, before all of the
-// loop's iterations. The deviation pays for the next preemption of that thread, which is then a
+// loop's iterations. The deviation includes the next preemption of that thread, which is then a
 // free switch: a preemption in any iteration costs 1 in total, as under the core rules.
 //
 // If the loop does not end within the extension either, the child has no children. An endless loop
@@ -59,8 +59,12 @@ class SliceExtensions {
     return has_extension() && !(state_.endless & state_.with_long_extension).empty();
   }
 
-  bool is_preemption_free(ThreadId thread) const { return state_.prepaid.contains(thread); }
-  void record_preemption(ThreadId thread) { undo_log_.erase_thread(state_.prepaid, thread); }
+  bool is_preemption_free(ThreadId thread) const {
+    return state_.with_free_preemption.contains(thread);
+  }
+  void record_preemption(ThreadId thread) {
+    undo_log_.erase_thread(state_.with_free_preemption, thread);
+  }
 
   // Whether the last of `prefix_entry_count` entries is an extension that no finite loop has used.
   bool is_last_entry_unused(uint32_t prefix_entry_count) const {
@@ -81,7 +85,7 @@ class SliceExtensions {
     ThreadSet postponed;  // These four are subsets of `extended`.
     ThreadSet endless;
     ThreadSet with_long_extension;  // Postponed for more than max_step_count_ steps.
-    ThreadSet prepaid;
+    ThreadSet with_free_preemption;
     uint32_t last_entry_count;
     ThreadId last_thread;
   };

@@ -501,8 +501,8 @@ void SpinDetector::interrupt_spin(ThreadId thread) {
   enable_thread(thread);
 }
 
-bool SpinDetector::advance_obstructing_threads(const std::function<bool(uint64_t)>& is_awaited,
-                                               bool is_limited) {
+bool SpinDetector::advance_blocking_spinners(const std::function<bool(uint64_t)>& is_awaited,
+                                             bool is_limited) {
   constexpr uint64_t kMaxIterationCount = 4;
   const ThreadSet spinning = sets_.spinning;
   for (ThreadId thread : spinning) {

@@ -104,8 +104,7 @@ class SpinDetector {
   // Enables, for one step, the spinning threads whose loop changes an object that another thread
   // has read since, or for whose address `is_awaited` holds. If `is_limited`, a thread that has
   // repeated its loop a few times is left out. Returns whether it has enabled any.
-  bool advance_obstructing_threads(const std::function<bool(uint64_t)>& is_awaited,
-                                   bool is_limited);
+  bool advance_blocking_spinners(const std::function<bool(uint64_t)>& is_awaited, bool is_limited);
   // Enables one spinning thread that is not confirmed. Returns false if there is none.
   bool start_confirmation();
 
@@ -168,7 +167,7 @@ class SpinDetector {
   struct ThreadHistory : VisitNumbers {
     uint64_t loop_begin;  // While it spins.
     uint64_t confirmation_steps_left;
-    uint64_t advanced_step_count;  // By limited calls of advance_obstructing_threads in this spin.
+    uint64_t advanced_step_count;  // By limited calls of advance_blocking_spinners in this spin.
     uint64_t granted_step_count;   // The arrivals for which it stays enabled although it spins.
     uint64_t disabled_time_ns;
     uint64_t grant_time_ns;

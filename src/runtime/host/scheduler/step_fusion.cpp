@@ -45,7 +45,7 @@ void StepFusion::abandon_loop() {
 
 void StepFusion::end_schedule() {
   leave_loop();
-  // A prediction may have failed because of a wrong answer.
+  // A prediction may have failed because of a wrong response.
   if (state_.sync.machine.is_predicted()) return;
   if (state_.ending != Ending::kFailedSpeculation) {
     failed_run_count_ = 0;
@@ -158,10 +158,10 @@ uint32_t StepFusion::choose_step_count(uint32_t max_step_count) const {
   const uint64_t starvation_step = loops_.get_starvation_step();
   uint64_t count = std::min({uint64_t{max_step_count},
                              starvation_step - std::min<uint64_t>(starvation_step, step),
-                             time_.count_uneventful_steps(!plan_.has_change)});
+                             time_.count_fusible_steps(!plan_.has_change)});
   for (uint32_t position = 0; position < plan_.period; ++position) {
     if (plan_.steps[position].effect.is_changed) continue;
-    count = std::min(count, loops_.get_polling_loops().count_uneventful_steps(
+    count = std::min(count, loops_.get_polling_loops().count_fusible_steps(
                                 step, objects_[position]->use_counts, plan_.has_change));
   }
   const uint32_t confirmation_count = 2 * plan_.period;

@@ -198,11 +198,11 @@ uint32_t TimePolicy::get_max_slice_step_count() const {
   return state_.get_remaining_step_count() / kPeriodDivisor / std::max(state_.enabled.size(), 1U);
 }
 
-uint64_t TimePolicy::count_uneventful_steps(bool are_steps_idle) const {
+uint64_t TimePolicy::count_fusible_steps(bool are_steps_idle) const {
   if (!slices_.has_period()) return UINT64_MAX;
   const uint64_t count =
-      slices_.count_uneventful_steps(state_.get_running_thread(), find_earliest_deadline(),
-                                     get_max_slice_step_count(), are_steps_idle);
+      slices_.count_fusible_steps(state_.get_running_thread(), find_earliest_deadline(),
+                                  get_max_slice_step_count(), are_steps_idle);
   return has_slow_steps() ? std::min(count, slow_end_step_ - state_.progress.step_count) : count;
 }
 

@@ -45,7 +45,7 @@ class TimePolicy {
   ThreadSet select_preferred_threads(const ThreadSet& schedulable);
 
   // Estimates how many more steps the previous thread can run before its slice ends.
-  uint64_t count_uneventful_steps(bool are_steps_idle) const;
+  uint64_t count_fusible_steps(bool are_steps_idle) const;
 
   // The events of a step, in their order.
 

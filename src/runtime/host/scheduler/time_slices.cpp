@@ -115,9 +115,9 @@ bool TimeSlices::check_slice(ThreadId thread, const std::optional<EarliestDeadli
          (!may_be_bounded_spin && slice.step_count >= compute_slice_size(thread, deadline));
 }
 
-uint64_t TimeSlices::count_uneventful_steps(ThreadId thread,
-                                            const std::optional<EarliestDeadline>& deadline,
-                                            uint32_t max_step_count, bool are_steps_idle) const {
+uint64_t TimeSlices::count_fusible_steps(ThreadId thread,
+                                         const std::optional<EarliestDeadline>& deadline,
+                                         uint32_t max_step_count, bool are_steps_idle) const {
   if (exhausted_.contains(thread)) return finished_.contains(thread) ? UINT64_MAX : 0;
   const Slice& slice = slices_[thread];
   const auto count_until = [](uint64_t count, uint64_t limit) {

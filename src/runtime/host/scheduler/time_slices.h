@@ -65,8 +65,8 @@ class TimeSlices {
   bool check_slice(ThreadId thread, const std::optional<EarliestDeadline>& deadline,
                    uint32_t max_step_count);
   // Estimates for how many more steps check_slice returns false and has no effect.
-  uint64_t count_uneventful_steps(ThreadId thread, const std::optional<EarliestDeadline>& deadline,
-                                  uint32_t max_step_count, bool are_steps_idle) const;
+  uint64_t count_fusible_steps(ThreadId thread, const std::optional<EarliestDeadline>& deadline,
+                               uint32_t max_step_count, bool are_steps_idle) const;
   // Whether further steps of `thread` that repeat its last iteration of polls only raise counters.
   bool is_polling_steadily(ThreadId thread) const;
   // Has the effect of `count` such steps, without the calls of check_slice.

@@ -58,8 +58,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 
   void run_schedule(const Prefix& prefix, const BatchRequest& request,
                     ScheduleResult& result) override {
-    if (const char* obstacle = find_obstacle(prefix)) {
-      request_replay(obstacle, result);
+    if (const char* reason = find_fallback_reason(prefix)) {
+      request_replay(reason, result);
       result.first_fault_step = find_first_fault_step(prefix);
       return;
     }
@@ -79,8 +79,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
         // In a chain, the switches to other threads go to other executors.
         const ThreadId thread_count =
             subtree_sizes_.is_in_chain() ? 0 : scheduler_.get_sync_state().thread_count;
-        run_ahead_.advance_partners(prefix, result.summary,
-                                    machine_.get_miss_tick_count() - miss_tick_count, thread_count);
+        run_ahead_.advance_peers(prefix, result.summary,
+                                 machine_.get_miss_tick_count() - miss_tick_count, thread_count);
       }
     }
     result.initial_state_hash = initial_state_hash_;
@@ -131,16 +131,17 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     scheduler_.start_main(start_);
     const bool can_continue = force_sequential_steps(scheduler_, first_prefix, max_snapshot_step);
     if (!can_continue) {
-      obstacle_ = "a program with one thread";
-    } else if (native_machine_.get_snapshot_obstacle() != nullptr) {
-      obstacle_ = native_machine_.get_snapshot_obstacle();
+      fallback_reason_ = "a program with one thread";
+    } else if (native_machine_.get_fallback_reason() != nullptr) {
+      fallback_reason_ = native_machine_.get_fallback_reason();
     } else if (has_unwatched_suspects()) {
-      obstacle_ = kSuspectedFinding;
+      fallback_reason_ = kSuspectedFinding;
     }
     first_step_ = scheduler_.get_progress().step_count;
     snapshot_prefix_ = Prefix(first_prefix.begin(),
                               can_continue ? skip_early_entries(first_prefix) : first_prefix.end());
-    if (obstacle_ == nullptr && snapshot_prefix_.empty() && first_step_ < max_snapshot_step) {
+    if (fallback_reason_ == nullptr && snapshot_prefix_.empty() &&
+        first_step_ < max_snapshot_step) {
       initial_state_hash_ = hash_guest_state(scheduler_.get_thread(0).context);
     }
   }
@@ -168,9 +169,9 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   }
 
   // Returns why the schedule cannot start from the snapshot, or nullptr.
-  const char* find_obstacle(const Prefix& prefix) const {
-    // Another snapshot would most likely have the root's obstacle too.
-    if (obstacle_ != nullptr && snapshot_prefix_.empty()) return obstacle_;
+  const char* find_fallback_reason(const Prefix& prefix) const {
+    // Another snapshot would most likely have the root's fallback reason too.
+    if (fallback_reason_ != nullptr && snapshot_prefix_.empty()) return fallback_reason_;
     // The record starts at the last entry, so that step must run. Other deviations may create the
     // first thread before first_step_, which a thread switch shows.
     if (!prefix.empty() && prefix.back().step < first_step_ &&
@@ -179,7 +180,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     }
     const bool has_same_entries = std::equal(prefix.begin(), skip_early_entries(prefix),
                                              snapshot_prefix_.begin(), snapshot_prefix_.end());
-    return has_same_entries ? obstacle_ : runtime_api::kSnapshotMismatch;
+    return has_same_entries ? fallback_reason_ : runtime_api::kSnapshotMismatch;
   }
 
   void compute_result(const Prefix& prefix, const BatchRequest& request, ScheduleResult& result) {
@@ -199,7 +200,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     previous_prefix_ = prefix;
   }
 
-  bool try_cheap_schedule(const Prefix& prefix, ScheduleResult& result) {
+  bool try_cached_schedule(const Prefix& prefix, ScheduleResult& result) {
     ++counters_[runtime_api::kRunAheadCount];
     machine_.limit_misses(machine_.get_miss_tick_count() + RunAhead::kCostlyTickCount);
     compute_result(prefix, {}, result);
@@ -273,7 +274,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     if (detector.get_watched_granules().size() + suspects.size() > kMaxWatchedGranuleCount)
       return false;
     return_to_step(0);
-    // The stored answers lack the accesses to these granules.
+    // The stored responses lack the accesses to these granules.
     predictor_.forget_schedules();
     machine_.forget_parts();
     return detector.watch_granules(suspects);
@@ -354,8 +355,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   Scheduler scheduler_{predictor_, undo_log_, happens_before_, guest_configuration.settings};
   PredictionPolicy policy_;
   std::string discarded_output_;
-  const char* obstacle_ = nullptr;  // Why no schedule can start from the snapshot.
-  Prefix snapshot_prefix_;          // The entries that were forced before the snapshot.
+  const char* fallback_reason_ = nullptr;  // Why no schedule can start from the snapshot.
+  Prefix snapshot_prefix_;                 // The entries that were forced before the snapshot.
   uint32_t first_step_ = 0;
   uint64_t initial_state_hash_ = 0;
   std::vector<Checkpoint> checkpoints_;  // One per step from first_step_ on, unless it is fused.
@@ -364,7 +365,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   Prefix previous_prefix_;
   size_t span_count_ = 0;  // Of the last result.
   SubtreeSizeMonitor subtree_sizes_;
-  RunAhead run_ahead_{std::bind_front(&MemoizingRunner::try_cheap_schedule, this)};
+  RunAhead run_ahead_{std::bind_front(&MemoizingRunner::try_cached_schedule, this)};
 };
 
 }  // namespace

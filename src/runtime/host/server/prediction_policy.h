@@ -3,8 +3,7 @@
 //
 // Two conditions must hold. Many recent schedules must have repeated the segments of an earlier
 // one, which is known without recording and bounds the share of predictions. And the measured
-// savings must have repaid the costs; a program without such credit gets a trial whenever it has
-// earned one.
+// savings must have exceeded the costs; otherwise a program gets only occasional trials.
 #pragma once
 
 #include <algorithm>

@@ -10,17 +10,17 @@ namespace heddle::runtime {
 namespace {
 
 constexpr uint64_t kMaxResultBytes = uint64_t{96} << 20;
-// How many steps a partner's last switch may be before that of the current subtree.
-constexpr uint32_t kMaxPartnerDistance = 12;
-constexpr size_t kMaxPartnerCount = 12;
+// How many steps a peer's last switch may be before that of the current subtree.
+constexpr uint32_t kMaxPeerDistance = 12;
+constexpr size_t kMaxPeerCount = 12;
 constexpr size_t kMaxPendingCount = 6;
 constexpr uint32_t kMaxAttemptCount = 9;
 constexpr uint64_t kRecentRequestCount = 4096;
-// The cost of running ahead, relative to the subtree's misses, up to which partners are added and
+// The cost of running ahead, relative to the subtree's misses, up to which peers are added and
 // up to which they are kept.
 constexpr uint64_t kSearchPercent = 60;
 constexpr uint64_t kMaxPercent = 100;
-// With more failed attempts, no further partner is tried.
+// With more failed attempts, no further peer is tried.
 constexpr uint64_t kFreeFailureCount = 1024;
 constexpr uint64_t kMaxFailuresPerSuccess = 8;
 
@@ -30,12 +30,12 @@ void SubtreeSizeMonitor::record_schedule(const Prefix& prefix, uint64_t miss_tic
   if (prefix.size() >= 2 &&
       !std::ranges::equal(std::span(prefix).first(prefix.size() - 1), parent_)) {
     const bool is_same_range =
-        parent_.size() == 1 && parent_[0].step - prefix[0].step <= kMaxPartnerDistance;
+        parent_.size() == 1 && parent_[0].step - prefix[0].step <= kMaxPeerDistance;
     is_in_chain_ = prefix.size() == 2 && (!is_same_range || parent_[0].choice == prefix[0].choice);
     parent_.assign(prefix.begin(), prefix.end() - 1);
     subtree_start_ticks_ = last_schedule_ticks_;
     // The subtrees that were run ahead have few misses, and must not end the running ahead.
-    max_tick_count_ -= max_tick_count_ / (2 * kMaxPartnerCount);
+    max_tick_count_ -= max_tick_count_ / (2 * kMaxPeerCount);
   }
   last_schedule_ticks_ = miss_tick_count;
   max_tick_count_ = std::max(max_tick_count_, miss_tick_count - subtree_start_ticks_);
@@ -58,8 +58,8 @@ bool RunAhead::take_result(const Prefix& prefix, runtime_api::ScheduleResult& re
   return true;
 }
 
-void RunAhead::advance_partners(const Prefix& prefix, const runtime_api::ScheduleSummary& summary,
-                                uint64_t miss_tick_count, ThreadId thread_count) {
+void RunAhead::advance_peers(const Prefix& prefix, const runtime_api::ScheduleSummary& summary,
+                             uint64_t miss_tick_count, ThreadId thread_count) {
   if (prefix.size() < 2 || summary.status != runtime_api::ScheduleStatus::kExecuted) return;
   last_requests_by_preemption_count_[summary.preemption_count] = ++request_count_;
   if (miss_tick_count < 4 * kCostlyTickCount) return;
@@ -68,28 +68,27 @@ void RunAhead::advance_partners(const Prefix& prefix, const runtime_api::Schedul
   miss_tick_count_ += miss_tick_count;
   const bool is_failing =
       failure_count_ > kFreeFailureCount + kMaxFailuresPerSuccess * success_count_;
-  // Only a few schedules are left in a finished partner.
-  if (!is_failing && !finished_partners_.contains(parent_)) find_partners(thread_count);
-  if (!partners_.empty() && !is_within_budget(kMaxPercent)) partners_.pop_back();
+  // Only a few schedules are left in a finished peer.
+  if (!is_failing && !finished_peers_.contains(parent_)) find_peers(thread_count);
+  if (!peers_.empty() && !is_within_budget(kMaxPercent)) peers_.pop_back();
   const runtime_api::PhaseTimer timer(spent_tick_count_);
-  partners_.remove_if([&](Partner& partner) { return !advance_partner(partner); });
+  peers_.remove_if([&](Peer& peer) { return !advance_peer(peer); });
 }
 
 // The executor's requests are in about key order, within each range.
 void RunAhead::enter_subtree(Prefix parent) {
   const auto first_kept = encoded_results_.lower_bound({parent.front()});
   const bool is_new_range =
-      !parent_.empty() && parent.front().step > parent_.front().step + kMaxPartnerDistance;
+      !parent_.empty() && parent.front().step > parent_.front().step + kMaxPeerDistance;
   const auto end = is_new_range ? encoded_results_.end() : first_kept;
   for (auto result = encoded_results_.begin(); result != end;
        result = encoded_results_.erase(result)) {
     result_bytes_ -= result->second.capacity();
   }
-  finished_partners_.erase(
-      finished_partners_.begin(),
-      is_new_range ? finished_partners_.end() : finished_partners_.lower_bound(parent));
+  finished_peers_.erase(finished_peers_.begin(),
+                        is_new_range ? finished_peers_.end() : finished_peers_.lower_bound(parent));
   parent_ = std::move(parent);
-  partners_.clear();
+  peers_.clear();
   tried_candidate_count_ = 0;
   miss_tick_count_ /= 2;
   spent_tick_count_ /= 2;
@@ -98,65 +97,63 @@ void RunAhead::enter_subtree(Prefix parent) {
 }
 
 // The candidates are the parent's next siblings in key order. Those with the same choice are the
-// likeliest partners, so they come before the switches to other threads.
-void RunAhead::find_partners(ThreadId thread_count) {
+// likeliest peers, so they come before the switches to other threads.
+void RunAhead::find_peers(ThreadId thread_count) {
   const PrefixEntry own = parent_.back();
   const uint32_t first_step = parent_.size() > 1 ? parent_.rbegin()[1].step + 1 : 0;
   const uint32_t max_distance =
-      std::min(kMaxPartnerDistance, own.step - std::min(own.step, first_step));
+      std::min(kMaxPeerDistance, own.step - std::min(own.step, first_step));
   const uint32_t other_count = own.choice.is_deviation() ? 0 : thread_count * (max_distance + 1);
-  while (partners_.size() < kMaxPartnerCount && is_within_budget(kSearchPercent) &&
+  while (peers_.size() < kMaxPeerCount && is_within_budget(kSearchPercent) &&
          tried_candidate_count_ < max_distance + other_count) {
     const runtime_api::PhaseTimer timer(spent_tick_count_);
     const uint32_t index = tried_candidate_count_++;
     if (index < max_distance) {
-      try_partner({own.step - index - 1, own.choice});
+      try_peer({own.step - index - 1, own.choice});
       continue;
     }
     const PrefixEntry candidate{own.step - (index - max_distance) / thread_count,
                                 (index - max_distance) % thread_count};
-    if (candidate.choice != own.choice && candidate > own) try_partner(candidate);
+    if (candidate.choice != own.choice && candidate > own) try_peer(candidate);
   }
 }
 
-void RunAhead::try_partner(PrefixEntry last_entry) {
+void RunAhead::try_peer(PrefixEntry last_entry) {
   Prefix parent = parent_;
   parent.back() = last_entry;
   runtime_api::ScheduleResult result;
-  if (finished_partners_.contains(parent) || !try_schedule(parent, result)) return;
+  if (finished_peers_.contains(parent) || !try_schedule(parent, result)) return;
   const uint32_t count = result.summary.preemption_count;
-  Partner& partner =
-      partners_.emplace_back(Partner{std::move(parent), std::move(result.switch_points)});
-  partner.next_child = {partner.switch_points, {is_requested(count), is_requested(count + 1)}};
+  Peer& peer = peers_.emplace_back(Peer{std::move(parent), std::move(result.switch_points)});
+  peer.next_child = {peer.switch_points, {is_requested(count), is_requested(count + 1)}};
 }
 
-bool RunAhead::advance_partner(Partner& partner) {
-  std::vector<PendingChild>& pending = partner.pending_children;
+bool RunAhead::advance_peer(Peer& peer) {
+  std::vector<PendingChild>& pending = peer.pending_children;
   for (PendingChild child : std::exchange(pending, {})) {
-    if (!try_child(partner, child)) pending.push_back(child);
+    if (!try_child(peer, child)) pending.push_back(child);
   }
-  for (ChildCursor& cursor = partner.next_child;
+  for (ChildCursor& cursor = peer.next_child;
        cursor.is_valid() && pending.size() < kMaxPendingCount; cursor.advance_cursor()) {
     if (result_bytes_ > kMaxResultBytes) return false;
-    if (PendingChild child{cursor.get_switch(), 0}; !try_child(partner, child))
+    if (PendingChild child{cursor.get_switch(), 0}; !try_child(peer, child))
       pending.push_back(child);
   }
-  if (!partner.next_child.is_valid()) finished_partners_.insert(partner.parent);
-  return !pending.empty() &&
-         partner.skipped_count < 2 * kMaxPendingCount + partner.result_count / 16;
+  if (!peer.next_child.is_valid()) finished_peers_.insert(peer.parent);
+  return !pending.empty() && peer.skipped_count < 2 * kMaxPendingCount + peer.result_count / 16;
 }
 
-bool RunAhead::try_child(Partner& partner, PendingChild& child) {
-  Prefix prefix = partner.parent;
+bool RunAhead::try_child(Peer& peer, PendingChild& child) {
+  Prefix prefix = peer.parent;
   prefix.push_back(child.entry);
   if (encoded_results_.contains(prefix)) return true;
   runtime_api::ScheduleResult result;
   if (!try_schedule(prefix, result)) {
     if (++child.attempt_count < kMaxAttemptCount) return false;
-    ++partner.skipped_count;
+    ++peer.skipped_count;
     return true;
   }
-  ++partner.result_count;
+  ++peer.result_count;
   runtime_api::Encoder encoder;
   encoder(result);
   result_bytes_ +=

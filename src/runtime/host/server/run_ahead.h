@@ -2,7 +2,7 @@
 //
 // Subtrees whose last switches are a few independent steps apart contain the same orders of the
 // dependent operations. If the segments of one subtree do not fit into the cache, each such subtree
-// runs them all again. So after each costly schedule, these partner subtrees advance until they
+// runs them all again. So after each costly schedule, these peer subtrees advance until they
 // need costly segments themselves, and their results wait for the executor's request. Those are
 // ordinary results; only the order of execution changes.
 #pragma once
@@ -41,20 +41,20 @@ class SubtreeSizeMonitor {
 class RunAhead {
  public:
   // Runs a schedule, and returns false if its result is unusable or it needs a costly segment.
-  using CheapRunner = std::function<bool(const Prefix&, runtime_api::ScheduleResult&)>;
+  using CachedScheduleRunner = std::function<bool(const Prefix&, runtime_api::ScheduleResult&)>;
 
   // Misses of this many time stamp counter ticks make a schedule costly.
   static constexpr uint64_t kCostlyTickCount = 2'000'000;
 
-  explicit RunAhead(CheapRunner try_schedule) : try_schedule_(std::move(try_schedule)) {}
+  explicit RunAhead(CachedScheduleRunner try_schedule) : try_schedule_(std::move(try_schedule)) {}
 
   // Returns false if `prefix` has not been run ahead.
   bool take_result(const Prefix& prefix, runtime_api::ScheduleResult& result);
 
   // Call after each other schedule. `miss_tick_count` is the cost of its misses. The
-  // partners may switch to the threads below `thread_count`, and to that of their subtree.
-  void advance_partners(const Prefix& prefix, const runtime_api::ScheduleSummary& summary,
-                        uint64_t miss_tick_count, ThreadId thread_count);
+  // peers may switch to the threads below `thread_count`, and to that of their subtree.
+  void advance_peers(const Prefix& prefix, const runtime_api::ScheduleSummary& summary,
+                     uint64_t miss_tick_count, ThreadId thread_count);
 
  private:
   // A child that needed a costly segment, which a later schedule may supply.
@@ -63,7 +63,7 @@ class RunAhead {
     uint32_t attempt_count;
   };
 
-  struct Partner {
+  struct Peer {
     Prefix parent;
     std::vector<SwitchPointSpan> switch_points;
     ChildCursor next_child;
@@ -73,21 +73,21 @@ class RunAhead {
   };
 
   void enter_subtree(Prefix parent);
-  void find_partners(ThreadId thread_count);
-  void try_partner(PrefixEntry last_entry);
-  // Returns false if `partner` is finished or proves to be none.
-  bool advance_partner(Partner& partner);
+  void find_peers(ThreadId thread_count);
+  void try_peer(PrefixEntry last_entry);
+  // Returns false if `peer` is finished or proves to be none.
+  bool advance_peer(Peer& peer);
   // Returns false if `child` remains pending.
-  bool try_child(Partner& partner, PendingChild& child);
+  bool try_child(Peer& peer, PendingChild& child);
   bool try_schedule(const Prefix& prefix, runtime_api::ScheduleResult& result);
   bool is_requested(uint32_t preemption_count) const;
   bool is_within_budget(uint64_t percent_of_misses) const {
     return 100 * spent_tick_count_ <= percent_of_misses * miss_tick_count_;
   }
 
-  const CheapRunner try_schedule_;
+  const CachedScheduleRunner try_schedule_;
   std::map<Prefix, std::string> encoded_results_;
-  std::set<Prefix> finished_partners_;
+  std::set<Prefix> finished_peers_;
   uint64_t result_bytes_ = 0;
   // The executor does not say which pass it is in, so the recent requests stand for that.
   uint64_t request_count_ = 0;
@@ -95,7 +95,7 @@ class RunAhead {
 
   // Of the current subtree, which is the children of parent_.
   Prefix parent_;
-  std::list<Partner> partners_;
+  std::list<Peer> peers_;
   uint32_t tried_candidate_count_ = 0;
   // These four are halved for each new subtree.
   uint64_t miss_tick_count_ = 0;

@@ -22,12 +22,11 @@ class AccessCollector {
  public:
   // Writes to `own_stack` do not count for has_shared_write.
   void collect_marks(AddressRange own_stack);
-  // Keeps the masks of the current results valid for good.
+  // Keeps the masks of the current results valid permanently.
   void retain_masks() { masks_begin_ = masks_end_; }
 
   std::span<const PageAccess> get_accesses() const { return accesses_; }
   std::span<const PageEffect> get_effects() const { return effects_; }
-  std::span<const uint64_t> get_masks() const { return {masks_begin_, masks_end_}; }
   bool has_shared_write() const { return has_shared_write_; }
 
  private:

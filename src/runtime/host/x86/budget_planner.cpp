@@ -39,17 +39,18 @@ void plan_single_charges(Fragment& fragment) {
 
 void plan_combined_charges(Fragment& fragment) {
   count_chargeable_callbacks(fragment);
-  std::vector<int32_t> prepaid_counts(fragment.blocks.size());  // At each block's start.
+  std::vector<int32_t> precharged_counts(fragment.blocks.size());  // At each block's start.
   for (BlockIndex index = 0; index < fragment.blocks.size(); ++index) {
     Block& block = fragment.blocks[index];
-    int32_t prepaid_count = prepaid_counts[index];
-    if (block.is_exit) block.refunded_access_count = std::exchange(prepaid_count, 0);
+    int32_t precharged_count = precharged_counts[index];
+    if (block.is_exit) block.refunded_access_count = std::exchange(precharged_count, 0);
     for (GuestOperation& operation : block.operations) {
       if (!operation.is_charged_callback()) continue;
-      if (prepaid_count != 0) operation.charged_access_count = 0;
-      prepaid_count += operation.charged_access_count - 1;
+      if (precharged_count != 0) operation.charged_access_count = 0;
+      precharged_count += operation.charged_access_count - 1;
     }
-    for (const BlockIndex successor : block.successors) prepaid_counts[successor] = prepaid_count;
+    for (const BlockIndex successor : block.successors)
+      precharged_counts[successor] = precharged_count;
   }
 }
 

@@ -32,7 +32,7 @@ struct MarkGroup {
   bool always_checks_frames = false;
 };
 
-enum class CallbackPayment : uint8_t {
+enum class CallbackAccounting : uint8_t {
   kCharged,       // By this callback's or an earlier one's charged_access_count.
   kPerIteration,  // By a StridedLoop, for each of its iterations.
   kConditional,   // By a StridedLoop, which refunds it unless it runs.
@@ -45,7 +45,7 @@ struct GuestOperation {
   // For a callback: the callbacks from this one on that are subtracted from the access budget here.
   int32_t charged_access_count = 0;
   std::vector<MarkGroup> mark_groups;  // Set before the instruction, in this order.
-  CallbackPayment payment = CallbackPayment::kCharged;
+  CallbackAccounting accounting = CallbackAccounting::kCharged;
   uint8_t strided_accesses = 0;  // The bits of for_each_access whose marks a StridedLoop sets.
   // For the operations on the StridedLoopState.
   const StridedLoop* loop = nullptr;
@@ -53,7 +53,7 @@ struct GuestOperation {
   const SearchLoop* search = nullptr;  // For the operations on the SearchState.
 
   bool is_charged_callback() const {
-    return instruction.flow == Flow::kCallback && payment == CallbackPayment::kCharged;
+    return instruction.flow == Flow::kCallback && accounting == CallbackAccounting::kCharged;
   }
 };
 

@@ -137,7 +137,7 @@ class FragmentEmitter {
       main_.emit_operation(kCompare, kRsi, static_cast<int32_t>(instruction.callback->size));
       link_to_guest(main_.emit_branch(kNotZero, 0), instruction.target);
     }
-    if (operation.payment == CallbackPayment::kConditional) {
+    if (operation.accounting == CallbackAccounting::kConditional) {
       main_.emit_operation(
           kSubtract, to_memory(get_translator_data().loop_state.conditional_callback_count), 1, 8);
     }

@@ -303,8 +303,8 @@ class StridePlanner {
     for (GuestOperation& operation : block.operations) {
       operation.free_state &= ~to_state(loop.counter);
       if (operation.instruction.flow != Flow::kCallback) continue;
-      operation.payment = is_unconditional_[number] ? CallbackPayment::kPerIteration
-                                                    : CallbackPayment::kConditional;
+      operation.accounting = is_unconditional_[number] ? CallbackAccounting::kPerIteration
+                                                       : CallbackAccounting::kConditional;
       progress.callback_count += is_unconditional_[number] ? 1 : 0;
     }
     for (const LoopAccess& access : accesses_) {

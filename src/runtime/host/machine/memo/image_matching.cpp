@@ -11,7 +11,7 @@
 namespace heddle::runtime {
 namespace {
 
-constexpr int kMaxCheapPageCount = 2;
+constexpr int kMaxSmallImagePageCount = 2;
 
 using WriterBuffer = std::array<const RegionImage*, 8>;
 
@@ -52,10 +52,10 @@ bool VersionedMemory::compare_image(const RegionImage& image) {
   const Region& region = regions_[image.get_region()];
   // The tables cost more than a few pages that are up to date, as those that the cache has just
   // read.
-  const bool is_cheap =
-      std::popcount(image.get_pages()) <= kMaxCheapPageCount && has_current_page(image);
+  const bool is_small_image =
+      std::popcount(image.get_pages()) <= kMaxSmallImagePageCount && has_current_page(image);
   const uint64_t versioned_pages =
-      is_cheap ? 0 : image.get_pages() & ~find_directly_written_pages(image);
+      is_small_image ? 0 : image.get_pages() & ~find_directly_written_pages(image);
   const auto compare_pages = [&](uint64_t pages) {
     const uint64_t first_page = image.get_region() * kPagesPerRegion;
     while (pages != 0 && compare_page(image, first_page + std::countr_zero(pages)))
@@ -63,7 +63,7 @@ bool VersionedMemory::compare_image(const RegionImage& image) {
     return pages == 0;
   };
   if (!compare_pages(image.get_pages() & ~versioned_pages)) return false;
-  if (is_cheap) record_matching_image(image);
+  if (is_small_image) record_matching_image(image);
 
   RegionImage::Match& match = image.get_last_match();
   uint64_t unknown_pages = versioned_pages & ~(match.version == region.version ? match.pages : 0);

@@ -91,7 +91,7 @@ void NativeMachine::set_system_call_result(const SystemCall& call, int64_t value
 void NativeMachine::handle_system_call() {
   const SystemCall call = *to_pointer<SystemCall>(result_.request.object);
   if (process_pages_.emulate_protection_call(call)) {
-    snapshot_obstacle_ = "a change of memory mappings";
+    fallback_reason_ = "a change of memory mappings";
     return set_system_call_result(call, 0, result_);
   }
   SystemCallResult result = execute_system_call(call);
@@ -100,7 +100,7 @@ void NativeMachine::handle_system_call() {
   }
   if (result.refusal == nullptr && result.value >= 0)
     process_pages_.get_mappings().record_system_call(call, result.value);
-  if (result.snapshot_obstacle != nullptr) snapshot_obstacle_ = result.snapshot_obstacle;
+  if (result.fallback_reason != nullptr) fallback_reason_ = result.fallback_reason;
   can_fork_ &= !result.prevents_fork;
   set_system_call_result(call, result.value, result_);
   if (result.refusal != nullptr) {

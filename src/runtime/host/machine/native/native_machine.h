@@ -21,7 +21,7 @@ class NativeMachine : public Machine {
   void prepare_thread(ThreadId thread) override;
   NativeProcessPages& get_switchable_memory() override { return process_pages_; }
 
-  const char* get_snapshot_obstacle() const { return snapshot_obstacle_; }
+  const char* get_fallback_reason() const { return fallback_reason_; }
   // Whether a forked child would get an exact and private copy of the guest.
   bool can_fork() const { return can_fork_; }
   const PageProtections& get_protections() const { return protections_; }
@@ -60,7 +60,7 @@ class NativeMachine : public Machine {
   std::vector<PageAccess> canonical_accesses_;
   size_t watched_alias_change_count_ = 0;
   ThreadId mapped_thread_count_ = 1;
-  const char* snapshot_obstacle_ = nullptr;
+  const char* fallback_reason_ = nullptr;
   bool can_fork_ = true;
 };
 

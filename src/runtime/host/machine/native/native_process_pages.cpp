@@ -101,7 +101,7 @@ void NativeProcessPages::end_tracking() {
   heddle_process_view.is_tracking_writes = 0;
 }
 
-void NativeProcessPages::lift_protections() {
+void NativeProcessPages::remove_protections() {
   for (const AddressRange& range : changed_ranges_)
     set_real_protection(range, PROT_READ | PROT_WRITE);
 }

@@ -26,7 +26,7 @@ class NativeProcessPages final : public SwitchableMemory {
   RealRanges list_real_ranges() override { return mappings_.list_ranges(protections_); }
   void track_writes(RangeSpan ranges, ProcessMemory& observer) override;
   void end_tracking() override;
-  void lift_protections() override;
+  void remove_protections() override;
   void restore_protections(ProcessId selected, ProcessId child) override;
   const uint8_t* read_page(uint64_t page) override { return to_pointer(page * kPageSize); }
   void write_lines(uint64_t page, const uint8_t* bytes, uint64_t lines) override;

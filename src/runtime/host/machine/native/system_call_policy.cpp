@@ -92,7 +92,7 @@ bool makes_constants_writable(const SystemCall& call) {
 }
 
 // Returns why guest memory cannot be restored byte by byte after the successful `call`, or null.
-const char* find_snapshot_obstacle(const SystemCall& call) {
+const char* find_fallback_reason(const SystemCall& call) {
   const uint64_t flags = call.arguments[3];
   if (call.number == SYS_mmap && (flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) {
     return "a shared file mapping";
@@ -129,7 +129,7 @@ SystemCallResult execute_system_call(SystemCall call) {
   }
   // A failed mprotect may have changed a part of its range.
   if (result.value >= 0 || call.number == SYS_mprotect) {
-    result.snapshot_obstacle = find_snapshot_obstacle(call);
+    result.fallback_reason = find_fallback_reason(call);
     result.prevents_fork = prevents_fork(call);
   }
   return result;

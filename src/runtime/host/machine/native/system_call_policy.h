@@ -11,7 +11,7 @@ struct SystemCallResult {
   int64_t value = 0;
   const char* refusal = nullptr;  // If set, names the call.
   // If set, says why a snapshot cannot describe guest memory from now on.
-  const char* snapshot_obstacle = nullptr;
+  const char* fallback_reason = nullptr;
   // Whether the call has created state that a forked child would share or lack.
   bool prevents_fork = false;
 };

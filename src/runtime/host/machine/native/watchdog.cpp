@@ -42,7 +42,7 @@ int64_t previous_access_budget = 0;
 uint8_t approached_limits = 0;
 uint64_t cache_budget_mib = 0;
 
-// The allocator applies the limit to each thread. This is the backstop for the whole process, which
+// The allocator applies the limit to each thread. This is the limit for the whole process, which
 // also holds marks, a snapshot and caches.
 bool is_memory_exhausted() {
   rusage usage{};

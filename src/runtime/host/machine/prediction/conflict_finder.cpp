@@ -1,6 +1,6 @@
 #include "runtime/host/machine/prediction/conflict_finder.h"
 
-#include "runtime/host/machine/prediction/answer_table.h"
+#include "runtime/host/machine/prediction/response_table.h"
 
 namespace heddle::runtime {
 namespace {

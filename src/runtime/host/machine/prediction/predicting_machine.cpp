@@ -25,7 +25,7 @@ enum CallTag : uint64_t {
 
 constexpr int kSizeShift = 48;
 
-// `hint` only helps to select an answer, for which the lower half of the hash is the key.
+// `hint` only helps to select a response, for which the lower half of the hash is the key.
 void add_hinted_word(SequenceHash& calls, uint64_t word, uint64_t hint) {
   calls.add_hash({word + hint, word});
 }
@@ -56,7 +56,7 @@ void PredictingMachine::forget_schedules() {
   last_outlines_ = {};
   step_log_.forget_saved_steps();
   words_.clear();
-  answers_.clear();
+  responses_.clear();
   arena_.clear();
 }
 
@@ -90,7 +90,7 @@ inline void PredictingMachine::add_clock(ThreadState& state) {
 }
 
 // The other threads' histories are not needed for exactness. They make the hash differ wherever the
-// acquired data may, so that a lookup rarely returns a wrong answer.
+// acquired data may, so that a lookup rarely returns a wrong response.
 void PredictingMachine::add_changed_clock(ThreadState& state) {
   const ThreadId thread = schedule_.thread;
   if (const uint32_t time = happens_before_.get_time(thread); time != state.time) {
@@ -111,19 +111,19 @@ void PredictingMachine::add_changed_clock(ThreadState& state) {
   state.clock = clock;
 }
 
-inline Answer* PredictingMachine::find_answer(ThreadState& state) {
+inline Response* PredictingMachine::find_response(ThreadState& state) {
   const uint64_t key = state.calls.get_value().low;
   if (!is_predicted_)
-    return state.last_answer = &answers_.find_or_add_answer(state.last_answer, key);
+    return state.last_response = &responses_.find_or_add_response(state.last_response, key);
   if (schedule_.is_unpredictable != 0) return nullptr;
-  state.last_answer = answers_.find_answer(state.last_answer, key);
-  if (state.last_answer == nullptr) schedule_.is_unpredictable = 1;
-  return state.last_answer;
+  state.last_response = responses_.find_response(state.last_response, key);
+  if (state.last_response == nullptr) schedule_.is_unpredictable = 1;
+  return state.last_response;
 }
 
-Answer* PredictingMachine::find_guarded_answer(ThreadState& state, auto read_value) {
-  Answer* answer = find_answer(state);
-  for (const AnswerGuard* guard = answer != nullptr ? answer->segment.guards : nullptr;
+Response* PredictingMachine::find_guarded_response(ThreadState& state, auto read_value) {
+  Response* response = find_response(state);
+  for (const ResponseGuard* guard = response != nullptr ? response->segment.guards : nullptr;
        guard != nullptr;) {
     const uint64_t value = read_value(*guard);
     if (value == guard->value) {
@@ -132,10 +132,10 @@ Answer* PredictingMachine::find_guarded_answer(ThreadState& state, auto read_val
     }
     state.calls.add_word(kGuardTag | guard->word->address);
     state.calls.add_word(value);
-    answer = find_answer(state);
-    guard = answer != nullptr ? answer->segment.guards : nullptr;
+    response = find_response(state);
+    guard = response != nullptr ? response->segment.guards : nullptr;
   }
-  return answer;
+  return response;
 }
 
 const SegmentResult& PredictingMachine::run_segment(ThreadId thread, const Context& context,
@@ -185,14 +185,14 @@ inline void PredictingMachine::link_outline(SegmentOutline& outline) {
 }
 
 inline const SegmentResult& PredictingMachine::predict_segment(ThreadState& state) {
-  const Answer* answer = find_guarded_answer(state, [&](const AnswerGuard& guard) {
+  const Response* response = find_guarded_response(state, [&](const ResponseGuard& guard) {
     return words_.predict_value(*guard.word, guard.bit_mask).value_or(guard.value);
   });
-  if (answer == nullptr) return kFailedPrediction;
-  SegmentOutline& outline = *answer->segment.outline;
+  if (response == nullptr) return kFailedPrediction;
+  SegmentOutline& outline = *response->segment.outline;
   link_outline(outline);
-  prefetch_bytes(answer + 8, 2 * kLineSize);  // Successive answers are mostly adjacent.
-  if (outline.writes != nullptr) words_.apply_segment_writes(outline.writes, answer->key);
+  prefetch_bytes(response + 8, 2 * kLineSize);  // Successive responses are mostly adjacent.
+  if (outline.writes != nullptr) words_.apply_segment_writes(outline.writes, response->key);
   state.last_result = &outline.summary->result;
   state.last_written_value = outline.last_written_value;
   state.calls.add_hash(outline.hash);
@@ -214,7 +214,7 @@ const SegmentResult& PredictingMachine::execute_segment(ThreadState& state, cons
   link_outline(outline);
   list_tracked_writes(segments_[schedule_.segment_count++] = {{schedule_.thread, state.step_count},
                                                               entry,
-                                                              &store_answer(state, outline),
+                                                              &store_response(state, outline),
                                                               &outline,
                                                               protection_change});
   // Both have the same context and request, and the entry's are in the CPU's cache.
@@ -232,7 +232,7 @@ const SegmentResult& PredictingMachine::execute_segment(ThreadState& state, cons
 // A result that is not the entry's own has watched accesses, whose stacks may vary.
 SegmentOutline& PredictingMachine::get_outline(SegmentEntry& entry, const SegmentResult& result) {
   if (entry.outline != nullptr && &result == &entry.result) return *entry.outline;
-  const SegmentSummary& summary = answers_.summarize_segment(schedule_.thread, result);
+  const SegmentSummary& summary = responses_.summarize_segment(schedule_.thread, result);
   if (entry.outline == nullptr || entry.outline->summary != &summary) {
     entry.outline.reset(
         &arena_.store_object(SegmentOutline{.summary = &summary,
@@ -244,32 +244,32 @@ SegmentOutline& PredictingMachine::get_outline(SegmentEntry& entry, const Segmen
   return *entry.outline;
 }
 
-Answer& PredictingMachine::store_answer(ThreadState& state, SegmentOutline& outline) {
+Response& PredictingMachine::store_response(ThreadState& state, SegmentOutline& outline) {
   const MemoryImage& inputs = real_machine_.get_last_segment().entry->inputs;
   // The segment has run, so this is wrong for bits that it has written without reading them. That
   // only makes a later prediction fail.
-  const auto read_value = [&](const AnswerGuard& guard) {
+  const auto read_value = [&](const ResponseGuard& guard) {
     Word value = guard.value;
     real_machine_.read_word(guard.word->address, TrackedWords::kWordSize, value);
     return inputs.overwrite_word({guard.word->address, guard.bit_mask}, value & guard.bit_mask);
   };
-  for (const auto original = std::pair(state.calls, state.last_answer);;
-       std::tie(state.calls, state.last_answer) = original) {
-    Answer& answer = *find_guarded_answer(state, read_value);
-    const SegmentOutline* other = answer.segment.outline;
-    if (other == &outline) return answer;
+  for (const auto original = std::pair(state.calls, state.last_response);;
+       std::tie(state.calls, state.last_response) = original) {
+    Response& response = *find_guarded_response(state, read_value);
+    const SegmentOutline* other = response.segment.outline;
+    if (other == &outline) return response;
     const std::optional<MemoryImage::Difference> difference =
         other != nullptr && other->entry != nullptr ? inputs.find_difference(other->entry->inputs)
                                                     : std::nullopt;
     if (!difference) {
-      answer.segment.outline = &outline;
-      return answer;
+      response.segment.outline = &outline;
+      return response;
     }
-    AnswerGuard** end = &answer.segment.guards;
+    ResponseGuard** end = &response.segment.guards;
     while (*end != nullptr) end = &(*end)->next;
     const auto [address, bit_mask] = difference->selector;
     *end = &arena_.store_object(
-        AnswerGuard{&words_.track_word(address), bit_mask, difference->other_value});
+        ResponseGuard{&words_.track_word(address), bit_mask, difference->other_value});
   }
 }
 
@@ -301,12 +301,12 @@ bool PredictingMachine::read_word(uint64_t address, uint32_t size, Word& value) 
     schedule_.is_unpredictable = 1;
     return false;
   }
-  Answer* answer = find_answer(state);
-  if (answer == nullptr) return false;
+  Response* response = find_response(state);
+  if (response == nullptr) return false;
   if (is_predicted_) {
-    value = std::bit_cast<Word>(answer->value);
+    value = std::bit_cast<Word>(response->value);
   } else {
-    answer->value = std::bit_cast<decltype(answer->value)>(value);
+    response->value = std::bit_cast<decltype(response->value)>(value);
     step_log_.add_range({address, address + size}, false);
   }
   add_value(state.calls, kValueTag, value);
@@ -397,8 +397,8 @@ bool PredictingMachine::begin_query(uint64_t query_hash, uint64_t& result) {
   ThreadState& state = get_state();
   state.calls.add_word(query_hash);
   if (is_predicted_) {
-    const Answer* answer = find_answer(state);
-    state.calls.add_word(result = answer != nullptr ? answer->value[0] : 0);
+    const Response* response = find_response(state);
+    state.calls.add_word(result = response != nullptr ? response->value[0] : 0);
     return true;
   }
   is_in_query_ = !real_machine_.begin_query(query_hash, result);
@@ -413,7 +413,7 @@ void PredictingMachine::end_query(uint64_t result) {
 
 void PredictingMachine::store_query(uint64_t result) {
   ThreadState& state = get_state();
-  state.calls.add_word(find_answer(state)->value[0] = result);
+  state.calls.add_word(find_response(state)->value[0] = result);
   for (const TapeEvent& input : real_machine_.get_query_inputs()) {
     if (input.get_kind() == TapeEvent::kReturnAddresses) {
       step_log_.add_access(

@@ -1,16 +1,16 @@
-// The Machine that answers a whole schedule from an equivalent earlier one, without guest memory
+// The Machine that predicts a whole schedule from an equivalent earlier one, without guest memory
 // and without the race filter. docs/contributors/executors.md has the argument that this is exact.
 //
-// Each thread has a hash of its calls so far, with their arguments, answers and vector clocks. An
-// executed schedule stores each answer under that hash, and ends with a Witness. A predicted
-// schedule looks the answers up. Its result counts only if it ends with the hashes of a Witness
+// Each thread has a hash of its calls so far, with their arguments, responses and vector clocks. An
+// executed schedule stores each response under that hash, and ends with a Witness. A predicted
+// schedule looks the responses up. Its result counts only if it ends with the hashes of a Witness
 // and keeps that schedule's order of conflicting calls.
 #pragma once
 
 #include "runtime/host/detect/happens_before.h"
 #include "runtime/host/machine/memo/memoizing_machine.h"
-#include "runtime/host/machine/prediction/answer_table.h"
 #include "runtime/host/machine/prediction/conflict_finder.h"
+#include "runtime/host/machine/prediction/response_table.h"
 
 namespace heddle::runtime {
 
@@ -31,7 +31,7 @@ class PredictingMachine final : public Machine {
   uint64_t get_arena_bytes() const { return arena_.get_resident_bytes(); }
   // Of the schedules that it has forgotten.
   void discard_free_memory() { arena_.discard_free_memory(); }
-  uint64_t get_size_bytes() const { return arena_.get_size_bytes() + answers_.get_size_bytes(); }
+  uint64_t get_size_bytes() const { return arena_.get_size_bytes() + responses_.get_size_bytes(); }
 
   // Call after each checkpoint of the undo log is taken or restored. A checkpoint from within a
   // prediction can only start another prediction.
@@ -41,7 +41,6 @@ class PredictingMachine final : public Machine {
   // executed, and that the race filter suspects only watched granules.
   void record_witness();
   bool is_prediction_confirmed();
-  bool has_prediction_failed() const { return is_predicted_ && schedule_.is_unpredictable != 0; }
 
   void begin_step(ThreadId thread) override;
   void record_skipped_stores(uint32_t store_count) override;
@@ -73,7 +72,7 @@ class PredictingMachine final : public Machine {
  private:
   struct ThreadState {
     SequenceHash calls;
-    Answer* last_answer;
+    Response* last_response;
     // Of the thread's last segment, or null.
     const SegmentResult* last_result;
     uint64_t* last_written_value;
@@ -86,7 +85,7 @@ class PredictingMachine final : public Machine {
   struct ExecutedSegment {
     ThreadStep step;
     const SegmentEntry* entry;
-    Answer* answer;
+    Response* response;
     SegmentOutline* outline;
     ProtectionChange protection_change;
     // Copies from `outline`, which a long prefix would otherwise load for each schedule.
@@ -141,15 +140,15 @@ class PredictingMachine final : public Machine {
   void log_stack_access(AddressRange range, AccessKind kind);
   void add_changed_clock(ThreadState& state);
   // Returns null if the prediction has failed.
-  Answer* find_answer(ThreadState& state);
+  Response* find_response(ThreadState& state);
   // As above, for a segment. read_value(guard) returns the selected bits before the segment.
-  Answer* find_guarded_answer(ThreadState& state, auto read_value);
+  Response* find_guarded_response(ThreadState& state, auto read_value);
   const SegmentResult& run_real_segment(ThreadId thread, const Context& context, Word reply);
   const SegmentResult& predict_segment(ThreadState& state);
   const SegmentResult& execute_segment(ThreadState& state, const Context& context, Word reply);
   void link_outline(SegmentOutline& outline);
   SegmentOutline& get_outline(SegmentEntry& entry, const SegmentResult& result);
-  Answer& store_answer(ThreadState& state, SegmentOutline& outline);
+  Response& store_response(ThreadState& state, SegmentOutline& outline);
   void list_tracked_writes(ExecutedSegment& segment);
   ContentHash compute_witness_key() const;
   bool matches_witness(const Witness& witness);
@@ -170,7 +169,7 @@ class PredictingMachine final : public Machine {
       reinterpret_cast<ExecutedSegment*>(reserve_growing_memory(64 * kGibibyte));
 
   Arena arena_;
-  AnswerTable answers_{arena_};
+  ResponseTable responses_{arena_};
   TrackedWords words_{real_machine_, undo_log_, arena_};
   StepLog step_log_{undo_log_};  // Of the executed steps.
   ConflictFinder conflicts_{arena_};

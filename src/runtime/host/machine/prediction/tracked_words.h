@@ -1,5 +1,5 @@
 // The current values of a few words of guest memory during a prediction: those that
-// Machine::probe_word reads, and those that select among answers.
+// Machine::probe_word reads, and those that select among responses.
 //
 // Equivalent schedules probe the same words, but at different points. So the value is tracked: it
 // is that of real memory at the start of the prediction, overwritten by the host's writes and by

@@ -24,7 +24,7 @@ void PredictingMachine::record_witness() {
     if (segment.tracked_word_count != words_.get_word_count()) list_tracked_writes(segment);
     for (const TrackedWrite* write = segment.writes; write != nullptr; write = write->next) {
       if (write->word->is_probed == 0) continue;
-      probed_writes.push_back({segment.step, write->hash_in_call(segment.answer->key)});
+      probed_writes.push_back({segment.step, write->hash_in_call(segment.response->key)});
     }
   }
   const ContentHash key = compute_witness_key();
@@ -35,7 +35,7 @@ void PredictingMachine::record_witness() {
 }
 
 bool PredictingMachine::is_prediction_confirmed() {
-  // Schedules with one key differ in an order that changes no answer.
+  // Schedules with one key differ in an order that changes no response.
   constexpr int kMaxWitnessesPerKey = 16;
   if (schedule_.is_unpredictable != 0) return false;
   const ContentHash key = compute_witness_key();

@@ -1,4 +1,4 @@
-#include "runtime/host/machine/prediction/answer_table.h"
+#include "runtime/host/machine/prediction/response_table.h"
 
 #include "runtime/host/detect/stack_lifetime.h"
 #include "runtime/host/model/fused_steps.h"
@@ -38,14 +38,15 @@ ContentHash hash_result(const SegmentResult& result) {
 
 }  // namespace
 
-Answer& AnswerTable::find_or_add_answer(Answer* previous, uint64_t key) {
-  if (Answer* answer = find_answer(previous, key)) return *answer;
+Response& ResponseTable::find_or_add_response(Response* previous, uint64_t key) {
+  if (Response* response = find_response(previous, key)) return *response;
   const bool is_first = previous != nullptr && previous->first_successor == nullptr;
   return *((is_first ? previous->first_successor : other_successors_[key]) =
-               &arena_.store_object(Answer{key}));
+               &arena_.store_object(Response{key}));
 }
 
-const SegmentSummary& AnswerTable::summarize_segment(ThreadId thread, const SegmentResult& result) {
+const SegmentSummary& ResponseTable::summarize_segment(ThreadId thread,
+                                                       const SegmentResult& result) {
   stack_accesses_.clear();
   for (const PageAccess& access : result.accesses) {
     if (find_other_owner(thread, access.page * kPageSize)) stack_accesses_.push_back(access);
@@ -81,13 +82,13 @@ const SegmentSummary& AnswerTable::summarize_segment(ThreadId thread, const Segm
   return *(stored = &copy);
 }
 
-uint64_t AnswerTable::get_size_bytes() const {
+uint64_t ResponseTable::get_size_bytes() const {
   constexpr uint64_t kBucketSize = 24;
   return kBucketSize * (other_successors_.bucket_count() + summaries_.bucket_count() +
                         last_written_values_.bucket_count());
 }
 
-void AnswerTable::clear() {
+void ResponseTable::clear() {
   other_successors_ = decltype(other_successors_)();
   last_written_values_ = decltype(last_written_values_)();
   summaries_ = decltype(summaries_)();

@@ -1,5 +1,5 @@
-// The answers that the machine has given to the scheduler, by a hash of what led to each call. They
-// are only guesses until a Witness confirms the whole schedule.
+// The responses that the machine has given to the scheduler, by a hash of what led to each call.
+// They are only guesses until a Witness confirms the whole schedule.
 #pragma once
 
 #include <tsl/robin_map.h>
@@ -20,35 +20,35 @@ struct SegmentSummary {
 };
 
 // Conflicting accesses that happens-before does not order, such as those of the kernel model, can
-// give one key different segments. An answer applies only if each of its guards holds. The value
+// give one key different segments. A response applies only if each of its guards holds. The value
 // that fails the first one extends the key.
-struct AnswerGuard {
+struct ResponseGuard {
   TrackedWord* word;
   uint64_t bit_mask;
   uint64_t value;
-  AnswerGuard* next;
+  ResponseGuard* next;
 };
 
-struct Answer {
+struct Response {
   uint64_t key;
-  Answer* first_successor;  // Of the same thread. It is in no hash table.
+  Response* first_successor;  // Of the same thread. It is in no hash table.
   union {
     std::array<uint64_t, 2> value;  // Of a word or a query.
     struct {
       SegmentOutline* outline;
-      AnswerGuard* guards;
+      ResponseGuard* guards;
     } segment;
   };
 };
 
-class AnswerTable {
+class ResponseTable {
  public:
-  explicit AnswerTable(Arena& arena) : arena_(arena) {}
+  explicit ResponseTable(Arena& arena) : arena_(arena) {}
 
-  // `previous` is the thread's last answer, or null. Returns null if the call is unknown.
-  Answer* find_answer(const Answer* previous, uint64_t key) const {
+  // `previous` is the thread's last response, or null. Returns null if the call is unknown.
+  Response* find_response(const Response* previous, uint64_t key) const {
     if (previous != nullptr) [[likely]] {
-      Answer* successor = previous->first_successor;
+      Response* successor = previous->first_successor;
       if (successor == nullptr || successor->key == key) [[likely]] {
         return successor;
       }
@@ -56,7 +56,7 @@ class AnswerTable {
     const auto entry = other_successors_.find(key);
     return entry != other_successors_.end() ? entry->second : nullptr;
   }
-  Answer& find_or_add_answer(Answer* previous, uint64_t key);
+  Response& find_or_add_response(Response* previous, uint64_t key);
 
   const SegmentSummary& summarize_segment(ThreadId thread, const SegmentResult& result);
 
@@ -66,7 +66,7 @@ class AnswerTable {
 
  private:
   Arena& arena_;
-  tsl::robin_map<uint64_t, Answer*> other_successors_;
+  tsl::robin_map<uint64_t, Response*> other_successors_;
   tsl::robin_map<uint64_t, const SegmentSummary*> summaries_;
   tsl::robin_map<uint64_t, uint64_t*, AddressHash> last_written_values_;
   std::vector<PageAccess> stack_accesses_;
