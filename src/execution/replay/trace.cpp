@@ -181,6 +181,10 @@ Trace capture_trace(const Program& program, const Prefix& prefix,
   runtime_api::ScheduleResult result =
       process.run_schedule(prefix, runtime_api::TraceDetail::kStepsAndStacks);
   Trace trace{.record = builder.build_record(prefix, result), .output = result.output};
+  if (result.steps.size() >= runtime_api::kMaxTracedStepCount) {
+    trace.untraced_step_count =
+        std::max<size_t>(result.summary.step_count, result.steps.size()) - result.steps.size();
+  }
   result.step_stacks.resize(result.steps.size());
   result.step_calls.resize(result.steps.size());
   result.step_processes.resize(result.steps.size());

@@ -46,6 +46,9 @@ struct Trace {
   std::vector<TraceStep> steps;
   std::vector<TraceFinding> findings;
   std::string output;
+  size_t untraced_step_count = 0;  // The steps after `steps`, in a very long schedule.
+
+  size_t count_steps() const { return steps.size() + untraced_step_count; }
 };
 
 // Judges `prefix` as a run does, and replays it in two more processes. The trace is diverged if

@@ -69,7 +69,7 @@ std::string format_trace_json(const Trace& trace, bool fold_steps) {
                          {"preemption_count", trace.record.preemption_count},
                          {"deviation_count", count_deviations(trace.record.prefix)},
                          {"thread_count", count_trace_threads(trace)},
-                         {"step_count", trace.steps.size()},
+                         {"step_count", trace.count_steps()},
                          {"steps", std::move(steps)},
                          {"findings", build_json_array(trace.findings, convert_finding)},
                          {"divergence", convert_divergence(trace.record.divergence)},

@@ -165,6 +165,9 @@ std::string format_trace_finding(const TraceFinding& entry, bool names_processes
 
 std::string format_trace_text(const Trace& trace, bool fold_steps) {
   std::string text = StepTable(trace).format_rows(choose_step_display(trace, fold_steps));
+  if (trace.untraced_step_count != 0) {
+    text += fmt::format("... {} later steps, which are not traced\n", trace.untraced_step_count);
+  }
   for (const char* heading = "\ndeviations:\n"; const TraceStep& step : trace.steps) {
     for (const std::string& deviation : step.deviations) {
       text += fmt::format("{}  {}\n", std::exchange(heading, ""), deviation);
@@ -185,7 +188,7 @@ std::string format_trace_text(const Trace& trace, bool fold_steps) {
   }
   return text + fmt::format("\nschedule {}: {} (steps: {}, preemptions: {})\n",
                             format_prefix(trace.record.prefix), get_trace_outcome_name(trace),
-                            trace.steps.size(),
+                            trace.count_steps(),
                             std::ranges::count_if(trace.steps, &TraceStep::is_preemption) +
                                 count_deviations(trace.record.prefix));
 }
