@@ -41,4 +41,9 @@ std::vector<Record> decode_chunk_records(std::string_view chunk_bytes) {
   return records;
 }
 
+Prefix draw_key(const std::vector<Record>& tree, std::mt19937& random) {
+  const Prefix& prefix = tree[random() % tree.size()].prefix;
+  return std::vector{prefix, get_successor_key(prefix), get_subtree_end_key(prefix)}[random() % 3];
+}
+
 }  // namespace heddle

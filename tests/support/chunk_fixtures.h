@@ -1,6 +1,7 @@
 // Builds chunks from a list of records, without the explorer.
 #pragma once
 
+#include <random>
 #include <string>
 #include <vector>
 
@@ -19,5 +20,8 @@ std::string build_chunk(const std::vector<Record>& records, const ChunkScope& sc
                         const KeyRange& range = {}, uint64_t cpu_time_us = 0);
 
 std::vector<Record> decode_chunk_records(std::string_view chunk_bytes);
+
+// Returns the prefix of a random record, its successor key or the end of its subtree.
+Prefix draw_key(const std::vector<Record>& tree, std::mt19937& random);
 
 }  // namespace heddle

@@ -119,8 +119,11 @@ Submission SimulatedCluster::make_submission(const std::vector<SimulatedProgram>
 
 std::string SimulatedCluster::submit_run(const std::vector<SimulatedProgram>& programs,
                                          RunOptions options) {
-  const auto start = std::bind_front(&Client::submit_run, &get_client(),
-                                     make_submission(programs, std::move(options)));
+  return send_submission(make_submission(programs, std::move(options)));
+}
+
+std::string SimulatedCluster::send_submission(const Submission& submission) {
+  const auto start = std::bind_front(&Client::submit_run, &get_client(), submission);
   return simulation.await_result<std::string>(start).get_value();
 }
 

@@ -66,8 +66,9 @@ class SimulatedCluster {
   Submission make_submission(const std::vector<SimulatedProgram>& programs,
                              RunOptions options = {});
 
-  // These run the simulation until the client has its answer, and throw its error.
+  // These run the simulation until the client has its response, and throw its error.
   std::string submit_run(const std::vector<SimulatedProgram>& programs, RunOptions options = {});
+  std::string send_submission(const Submission& submission);
   RunReport wait_for_run(const std::string& run_id);
   RunReport get_status(const std::string& run_id);
   ClusterStatus get_cluster_status();

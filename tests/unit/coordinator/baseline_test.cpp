@@ -11,9 +11,8 @@ class BaselineTest : public testing::Test {
  protected:
   // Runs `submission` to its seal, and makes that run its next baseline.
   RunReport run_submission() {
-    auto run_id = cluster.simulation.await_result<std::string>(
-        std::bind_front(&Client::submit_run, &cluster.get_client(), submission));
-    submission.baseline = std::make_shared<RunReport>(cluster.wait_for_run(run_id.get_value()));
+    const std::string run_id = cluster.send_submission(submission);
+    submission.baseline = std::make_shared<RunReport>(cluster.wait_for_run(run_id));
     return *submission.baseline;
   }
 

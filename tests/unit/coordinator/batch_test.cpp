@@ -64,8 +64,7 @@ TEST(BatchTest, ALongListOfProgramsStaysOutOfTheCatalog) {
     if (call.path != storage_methods::kPutCatalog.path) return;
     EXPECT_LT(call.request.size(), 100'000);
   };
-  const auto submit = std::bind_front(&Client::submit_run, &cluster.get_client(), submission);
-  const std::string run_id = cluster.simulation.await_result<std::string>(submit).get_value();
+  const std::string run_id = cluster.send_submission(submission);
   RunReport report = cluster.wait_for_run(run_id);
   EXPECT_EQ(report.run.programs.at(39).name, submission.programs[39].name);
   EXPECT_EQ(report.result.programs[0].schedule_count, count_schedules(program));

@@ -138,20 +138,13 @@ TEST(FaultyWorkerTest, ResumeWithoutAWorkerDiscardsTheAncestorsThatItHasShared) 
 RunReport run_with_baseline(SimulatedCluster& cluster, Submission submission,
                             const RunReport& baseline) {
   submission.baseline = std::make_shared<RunReport>(baseline);
-  return cluster.wait_for_run(cluster.simulation
-                                  .await_result<std::string>(std::bind_front(
-                                      &Client::submit_run, &cluster.get_client(), submission))
-                                  .get_value());
+  return cluster.wait_for_run(cluster.send_submission(submission));
 }
 
 TEST(FaultyWorkerTest, BaselineWithAFaultyWorkerIsNotReused) {
   SimulatedCluster cluster;
   const Submission submission = cluster.make_submission({kLargeProgram});
-  RunReport baseline =
-      cluster.wait_for_run(cluster.simulation
-                               .await_result<std::string>(std::bind_front(
-                                   &Client::submit_run, &cluster.get_client(), submission))
-                               .get_value());
+  RunReport baseline = cluster.wait_for_run(cluster.send_submission(submission));
   ASSERT_GT(sum_statistic(baseline, &ResultStatistics::checked_count), 0);
   const RunReport reusing = run_with_baseline(cluster, submission, baseline);
   EXPECT_EQ(reusing.run.programs[0].reused_from, baseline.run.run_id);
@@ -164,11 +157,7 @@ TEST(FaultyWorkerTest, BaselineWithAFaultyWorkerIsNotReused) {
 TEST(FaultyWorkerTest, ResumeRepeatsTheWorkersResultsThatABaselineSupplied) {
   SimulatedCluster cluster;
   const Submission submission = cluster.make_submission({kSmallProgram});
-  RunReport report =
-      cluster.wait_for_run(cluster.simulation
-                               .await_result<std::string>(std::bind_front(
-                                   &Client::submit_run, &cluster.get_client(), submission))
-                               .get_value());
+  RunReport report = cluster.wait_for_run(cluster.send_submission(submission));
   const std::string author_name = report.result.timing.last_cores.at(0).worker_name;
   for (int copy_count = 0; copy_count < 2; ++copy_count) {
     report = run_with_baseline(cluster, submission, report);

@@ -195,11 +195,7 @@ TEST(LifecycleTest, ListsRunsInPages) {
       cluster.make_submission({kSmallProgram}, {.label = std::string(200'000, 'x')});
   std::vector<std::string> expected_ids;
   while (expected_ids.size() < 25) {
-    expected_ids.insert(expected_ids.begin(),
-                        cluster.simulation
-                            .await_result<std::string>(std::bind_front(
-                                &Client::submit_run, &cluster.get_client(), submission))
-                            .get_value());
+    expected_ids.insert(expected_ids.begin(), cluster.send_submission(submission));
     cluster.simulation.run_for(1);
   }
   size_t page_count = 0;

@@ -19,8 +19,7 @@ std::string submit_executable(SimulatedCluster& cluster, const std::string& cont
   Program& program = submission.programs[0].program;
   const std::string hash = program.manifest.executable.hash = compute_content_hash(content);
   write_file_atomically(program.paths_by_hash[hash] = directory.get_path() / "test", content);
-  const auto start = std::bind_front(&Client::submit_run, &cluster.get_client(), submission);
-  return cluster.simulation.await_result<std::string>(start).get_value();
+  return cluster.send_submission(submission);
 }
 
 TEST(RecoveryTest, AFullArtifactCacheEvictsOldPrograms) {
@@ -129,8 +128,7 @@ TEST(RecoveryTest, WaitingOutlastsAnOutageBeforeTheBaselineIsRead) {
   Submission submission = cluster.make_submission({kTinyProgram});
   submission.baseline =
       std::make_shared<RunReport>(cluster.wait_for_run(cluster.submit_run({kTinyProgram})));
-  const auto start = std::bind_front(&Client::submit_run, &cluster.get_client(), submission);
-  const std::string run_id = simulation.await_result<std::string>(start).get_value();
+  const std::string run_id = cluster.send_submission(submission);
   const std::string result_id = cluster.wait_for_run(run_id).run.seal.result_id;
   bool has_outage_begun = false;
   simulation.observe_call = [&](const ObservedCall& call) {

@@ -276,8 +276,7 @@ TEST(GroupDrainTest, BaselineIsReusedFromAllItsGroups) {
   Submission submission = cluster.make_submission({kLongProgram});
   const auto run_submission = [&] {
     cluster.start_node("client");
-    const auto start = std::bind_front(&Client::submit_run, &cluster.get_client(), submission);
-    return cluster.wait_for_run(cluster.simulation.await_result<std::string>(start).get_value());
+    return cluster.wait_for_run(cluster.send_submission(submission));
   };
   submission.baseline = std::make_shared<RunReport>(run_submission());
   cluster.drain_storage_group(1);

@@ -76,11 +76,6 @@ class AuditedProgram {
 std::vector<std::pair<PassId, KeyRange>> draw_stored_ranges(const std::vector<Record>& tree,
                                                             const TreeLimits& limits,
                                                             std::mt19937& random) {
-  const auto draw_key = [&] {
-    const Prefix& prefix = tree[random() % tree.size()].prefix;
-    return std::vector{prefix, get_successor_key(prefix),
-                       get_subtree_end_key(prefix)}[random() % 3];
-  };
   const uint32_t sweep_length = limits.max_switches.value_or(kUnlimitedLength);
   std::vector<std::pair<PassId, KeyRange>> ranges;
   for (const uint32_t length : std::set{1U, 2U, 3U, sweep_length}) {
@@ -88,7 +83,8 @@ std::vector<std::pair<PassId, KeyRange>> draw_stored_ranges(const std::vector<Re
     for (uint32_t count = 0; count <= std::min(length, limits.bound); ++count) {
       const uint32_t stored_percent = std::array{0, 0, 100, 100, 100, 30, 80}[random() % 7];
       std::set<Prefix> cuts = {get_end_key()};
-      for (auto cut_count = random() % 12; cut_count > 0; --cut_count) cuts.insert(draw_key());
+      for (auto cut_count = random() % 12; cut_count > 0; --cut_count)
+        cuts.insert(draw_key(tree, random));
       for (Prefix begin; const Prefix& end : cuts) {
         if (random() % 100 < stored_percent) ranges.push_back({{length, count}, {begin, end}});
         if (random() % 8 != 0) begin = end;

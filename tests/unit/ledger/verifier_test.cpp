@@ -233,21 +233,16 @@ std::vector<PassId> draw_passes(const TreeLimits& limits, std::mt19937& random) 
 // Cuts each pass at random keys, not all of which name schedules, and adds overlapping ranges.
 std::vector<PassRange> draw_ranges(const std::vector<Record>& tree, const TreeLimits& limits,
                                    std::mt19937& random) {
-  const auto draw_key = [&] {
-    const Prefix& prefix = tree[random() % tree.size()].prefix;
-    return std::vector{prefix, get_successor_key(prefix),
-                       get_subtree_end_key(prefix)}[random() % 3];
-  };
   std::vector<PassRange> ranges;
   for (const PassId pass : draw_passes(limits, random)) {
     std::vector<Prefix> cuts = {{}, get_end_key()};
-    for (auto count = random() % 6; count > 0; --count) cuts.push_back(draw_key());
+    for (auto count = random() % 6; count > 0; --count) cuts.push_back(draw_key(tree, random));
     std::sort(cuts.begin(), cuts.end());
     for (size_t index = 1; index < cuts.size(); ++index) {
       ranges.push_back({pass, {cuts[index - 1], cuts[index]}});
     }
     for (auto count = random() % 3; count > 0; --count) {
-      const auto [begin, end] = std::minmax({draw_key(), draw_key()});
+      const auto [begin, end] = std::minmax({draw_key(tree, random), draw_key(tree, random)});
       ranges.push_back({pass, {begin, end}});
     }
   }
