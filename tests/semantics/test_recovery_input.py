@@ -1,6 +1,9 @@
 """What a recovery run gets: the earlier standard output and the files."""
 
+import pytest
+
 from support.compiler import compile_text
+from support.executors import explore_with_both_executors
 
 EARLY_ACKNOWLEDGEMENT = """#include <fcntl.h>
 #include <unistd.h>
@@ -91,3 +94,63 @@ def test_power_loss_after_a_suppressed_set_up_has_all_its_states(client, tmp_pat
     options += ["--suppressions", tmp_path / "rules"]
     run = client.explore_program(compile_text(LARGE_SET_UP), options=options)
     assert run.get_program()["schedule_counts_by_preemptions"] == [1, 101]
+
+
+HELD_MUTEX = """#include <fcntl.h>
+#include <stdio.h>
+#include "test_processes.h"
+static struct { pthread_mutex_t mutex; atomic_int first, second; }* state;
+static void update_pair(void) {
+  if (pthread_mutex_lock(&state->mutex) == EOWNERDEAD) {
+    state->second = state->first;
+    assert(pthread_mutex_consistent(&state->mutex) == 0);
+  }
+  assert(state->first == state->second);
+  ++state->first;
+  ++state->second;
+  assert(pthread_mutex_unlock(&state->mutex) == 0);
+}
+int main(int count, char** arguments) {
+  const int file = open("data", O_RDWR | O_CREAT, 0600);
+  assert(ftruncate(file, 4096) == 0);
+  state = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  if (count == 1) {
+    pthread_mutexattr_t attributes;
+    pthread_mutexattr_init(&attributes);
+    pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
+    pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+    pthread_mutex_init(&state->mutex, &attributes);
+    putchar('x');
+    join_thread(start_thread(update_pair));
+  } else if (getchar() != EOF) {
+    update_pair();
+  }
+}"""
+
+
+@pytest.mark.parametrize("fault, has_bug", [("crash", False), ("power_loss", True)])
+def test_only_a_crash_releases_a_robust_mutex_in_a_file(client, tmp_path, fault, has_bug):
+    entry = {
+        "command": [compile_text(HELD_MUTEX)],
+        "faults": [fault],
+        "recovery_arguments": ["recover"],
+    }
+    program = explore_with_both_executors(client, tmp_path, entry).get_program()
+    assert (program["status"], bool(program["bugs"])) == ("complete", has_bug)
+
+
+LONG_SLEEP = """#include <stdio.h>
+#include <time.h>
+#include <unistd.h>
+int main(void) {
+  for (long earlier_time = 0; scanf("%ld", &earlier_time) == 1;) {
+    if (time(NULL) <= earlier_time) return 1;
+  }
+  sleep(7 * 86400);
+  printf("%ld\\n", time(NULL));
+}"""
+
+
+def test_clock_does_not_run_backward_after_a_week(client):
+    options = ["--jobs=1", "--faults=crash", "--recovery-argument=recover"]
+    assert "no bugs" in client.run_command("run", *options, "--", compile_text(LONG_SLEEP)).stdout

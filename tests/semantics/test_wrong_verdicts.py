@@ -315,6 +315,53 @@ CASES = [
         expected_kinds=[],
         options=["--max-switches=0", "--max-step-accesses=100000"],
     ),
+    *define_cases(
+        "file_times_after_crash",
+        "the crash image has no times, so that more schedules share a recovery run",
+        """#include <sys/stat.h>
+        int main(int count, char** arguments) {
+          struct stat older, newer;
+          if (count == 1) {
+            close(creat("older", 0600));
+            sleep(2);
+            close(creat("newer", 0600));
+          }
+          if ((count > 1) == IS_AFFECTED && stat("older", &older) + stat("newer", &newer) == 0)
+            assert(older.st_mtime < newer.st_mtime);
+        }""",
+        expected_kinds=[],
+        options=["--bound=1", "--faults=crash", "--recovery-argument=recover"],
+    ),
+    *define_cases(
+        "monotonic_clock_after_power_loss",
+        "a power loss does not reset the monotonic clock",
+        """int main(int count, char** arguments) {
+          struct timespec now;
+          if (count == 1) sleep(1000);
+          clock_gettime(CLOCK_MONOTONIC, &now);
+          if (count == 1) return printf("%ld", now.tv_sec) < 0;
+          long saved_seconds = 0;
+          if (scanf("%ld", &saved_seconds) == 1) assert(IS_AFFECTED && now.tv_sec >= saved_seconds);
+        }""",
+        expected_kinds=["assertion"],
+        options=["--bound=1", "--faults=power_loss", "--recovery-argument=recover"],
+    ),
+    *define_cases(
+        "wide_output_before_power_loss",
+        "a recovery run gets only the narrow buffer of stdout",
+        """#include <wchar.h>
+        int main(int count, char** arguments) {
+          const int file = open("log", O_RDWR | O_CREAT, 0600);
+          if (count > 1) {
+            assert(getchar() == EOF || lseek(file, 0, SEEK_END) == 1);
+          } else if (write(file, "x", 1) == 1) {
+            IS_AFFECTED ? wprintf(L"x") : printf("x");
+            fsync(file);
+          }
+        }""",
+        expected_kinds=["assertion"],
+        options=["--bound=1", "--faults=power_loss", "--recovery-argument=recover"],
+    ),
 ]
 
 

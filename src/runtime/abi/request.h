@@ -28,12 +28,13 @@ enum class Service : uint8_t {
   kProcessFence,   // Acts as a seq_cst fence in every thread, as membarrier does.
   // Returns the virtual time in nanoseconds. `value` is a ReadingSource.
   kReadClock,
-  kOfferDelay,     // Offers a delay until the virtual time `value`. Returns 1 if taken.
-  kReadCpuClock,   // The CPU time of thread `value`, or of the process if that is no thread.
-  kAllocatePages,  // The `value` bytes at `object` are in use again.
-  kFreePages,      // The `value` bytes at `object` are freed.
-  kDiscardPages,   // The kernel will unmap, move or clear the `value` bytes at `object`.
-  kProtectPages,   // Gives the `value` bytes at `object` the PageProtection `operand`.
+  kCountElapsedDays,  // Returns the virtual time in multiples of kDayNs, rounded down.
+  kOfferDelay,        // Offers a delay until the virtual time `value`. Returns 1 if taken.
+  kReadCpuClock,      // The CPU time of thread `value`, or of the process if that is no thread.
+  kAllocatePages,     // The `value` bytes at `object` are in use again.
+  kFreePages,         // The `value` bytes at `object` are freed.
+  kDiscardPages,      // The kernel will unmap, move or clear the `value` bytes at `object`.
+  kProtectPages,      // Gives the `value` bytes at `object` the PageProtection `operand`.
   // A call on a file reads the `value` mapped bytes at `object`, or writes them if `operand` is 1.
   // This races only with plain accesses. After a write, the next segment ignores their protection.
   kAccessMapping,
@@ -110,6 +111,8 @@ enum class Service : uint8_t {
   kRefuse,       // `object` names what is not modelled. `value` is 0 or kMemoryLimit.
   kNeedsReplay,  // `object` names what the memoizing executor cannot do.
 };
+
+inline constexpr int64_t kDayNs = 86'400'000'000'000;
 
 // What an assertion, an abort or a fault does in a process.
 enum class ChildFailure : uint8_t {

@@ -38,8 +38,7 @@ ThreadId get_cpu_clock_thread(clockid_t clock) {
 int64_t get_start_time_ns(clockid_t clock) {
   if (is_cpu_clock(clock)) return 0;
   // No clock runs backward across a crash.
-  constexpr int64_t kDayNs = 86'400 * kSecondNs;
-  const int64_t downtime_ns = get_crash_count() * kDayNs;
+  const int64_t downtime_ns = get_start_day() * kDayNs;
   switch (clock) {
     case CLOCK_REALTIME:
     case CLOCK_REALTIME_COARSE:

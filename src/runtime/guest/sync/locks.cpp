@@ -3,13 +3,11 @@
 #include "runtime/guest/sync/locks.h"
 
 #include "runtime/abi/process_sharing.h"
+#include "runtime/guest/kernel/faults/robust_mutexes.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 
 namespace heddle::runtime {
 namespace {
-
-// The state of a robust mutex, in its __owner field.
-enum Consistency { kConsistent, kInconsistent, kUnrecoverable };
 
 int call_mutex(OperationKind operation, pthread_mutex_t* mutex, Wait wait = {}) {
   return call_mutex_operation({.operation = operation, .size = kStateSize, .wait_mode = wait.mode},
@@ -17,16 +15,21 @@ int call_mutex(OperationKind operation, pthread_mutex_t* mutex, Wait wait = {}) 
 }
 
 int call_robust_mutex(RequestHeader header, pthread_mutex_t* mutex, uint64_t deadline_ns) {
-  const auto error = static_cast<int>(
+  auto error = static_cast<int>(
       heddle_call_host(header, to_address(mutex), get_mutex_type(*mutex), deadline_ns));
   int& consistency = mutex->__data.__owner;
-  if (error == EOWNERDEAD) consistency = kInconsistent;
+  if (error == 0 && header.operation != OperationKind::kMutexUnlock) {
+    track_robust_mutex(mutex);
+    if (consistency == kAbandonedMutex) error = EOWNERDEAD;
+  }
+  if (error == EOWNERDEAD) consistency = kInconsistentMutex;
   if (error != 0) return error;
   if (header.operation == OperationKind::kMutexUnlock) {
-    if (consistency == kInconsistent && mutex->__data.__lock == 0) consistency = kUnrecoverable;
+    if (consistency == kInconsistentMutex && mutex->__data.__lock == 0)
+      consistency = kUnrecoverableMutex;
     return 0;
   }
-  if (consistency != kUnrecoverable) return 0;
+  if (consistency != kUnrecoverableMutex) return 0;
   call_operation(OperationKind::kMutexUnlock, mutex, kStateSize);
   return ENOTRECOVERABLE;
 }
@@ -91,8 +94,8 @@ HEDDLE_EXPORT int pthread_mutex_destroy(pthread_mutex_t* mutex) noexcept {
 }
 
 HEDDLE_EXPORT int pthread_mutex_consistent(pthread_mutex_t* mutex) noexcept {
-  if (mutex->__data.__owner != kInconsistent) return EINVAL;
-  mutex->__data.__owner = kConsistent;
+  if (mutex->__data.__owner != kInconsistentMutex) return EINVAL;
+  mutex->__data.__owner = kConsistentMutex;
   return 0;
 }
 

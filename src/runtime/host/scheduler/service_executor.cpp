@@ -121,6 +121,8 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
       return time_.read_program_clock(state_.threads[thread].context,
                                       source == ReadingSource::kProgram);
     }
+    case Service::kCountElapsedDays:
+      return state_.sync.clock.get_time_ns() / kDayNs;
     case Service::kOfferDelay:
       return time_.offer_timer_delay(static_cast<uint64_t>(request.value),
                                      state_.threads[thread].context);

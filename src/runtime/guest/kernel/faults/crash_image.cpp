@@ -1,4 +1,5 @@
 #include "runtime/guest/kernel/faults/crash_image.h"
+#include "runtime/guest/host_calls.h"
 
 #include <climits>
 
@@ -17,6 +18,7 @@ constexpr uint64_t kRestoredFileAlignment = 256 * 1024;
 struct alignas(kPageSize) RestoredState {
   AddressRange free_memory;
   uint32_t crash_count;
+  uint32_t start_day;
 };
 
 constinit RestoredState restored_state{};
@@ -32,6 +34,7 @@ class ImageWriter {
  public:
   explicit ImageWriter(const LostChanges* lost) : lost_(lost) {
     write_number(restored_state.crash_count + 1);
+    write_number(restored_state.start_day + call_service(Service::kCountElapsedDays) + 1);
   }
 
   std::string_view get_bytes() const { return {begin_, size_}; }
@@ -214,9 +217,12 @@ void prepare_crash_image_memory() {
 
 uint32_t get_crash_count() { return restored_state.crash_count; }
 
+uint32_t get_start_day() { return restored_state.start_day; }
+
 void restore_crash_image(FileContent& output) {
   ImageReader reader;
   restored_state.crash_count = reader.read_number();
+  restored_state.start_day = reader.read_number();
   Inode* input = create_inode(S_IFREG | 0400);
   input->storage = Storage::kSystem;
   reader.read_content(input->content);

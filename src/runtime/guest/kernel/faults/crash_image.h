@@ -30,5 +30,7 @@ void restore_crash_image(FileContent& output);
 
 // The crashes and power losses before this start.
 uint32_t get_crash_count();
+// The whole days from the first start to this one, which is later than the end of the previous one.
+uint32_t get_start_day();
 
 }  // namespace heddle::runtime

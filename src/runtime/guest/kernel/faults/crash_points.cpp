@@ -8,6 +8,7 @@
 #include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/descriptors/open_file.h"
 #include "runtime/guest/kernel/faults/crash_image.h"
+#include "runtime/guest/kernel/faults/robust_mutexes.h"
 #include "runtime/guest/kernel/processes/processes.h"
 #include "runtime/host/support/content_hash.h"
 
@@ -82,6 +83,7 @@ void offer_crashes(uint64_t change_id, auto append_position) {
   if (settings.has_fault(ChoiceKind::kCrash) &&
       offer_fault_indexes(ChoiceKind::kCrash, 1, change_id)) {
     describe_fault(append_position(begin_message("the process ends ")));
+    abandon_robust_mutexes();
     end_process(nullptr);
   }
   if (!settings.has_fault(ChoiceKind::kPowerLoss)) return;

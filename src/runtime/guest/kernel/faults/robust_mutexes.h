@@ -1,0 +1,23 @@
+// At the end of a process, Linux marks the robust mutexes that it holds. One in a file keeps that
+// mark for the recovery run after a crash. A power loss marks none.
+#pragma once
+
+#include <pthread.h>
+
+namespace heddle::runtime {
+
+// The state of a robust mutex, in its __owner field.
+enum MutexConsistency {
+  kConsistentMutex,
+  kInconsistentMutex,
+  kUnrecoverableMutex,
+  kAbandonedMutex,  // It is unlocked, since its owner has ended in a crash.
+};
+
+// Call it when a thread has locked the robust `mutex`.
+void track_robust_mutex(const pthread_mutex_t* mutex);
+
+// Changes the content of the files, and not their mappings.
+void abandon_robust_mutexes();
+
+}  // namespace heddle::runtime
