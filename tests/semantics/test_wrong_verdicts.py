@@ -316,18 +316,16 @@ CASES = [
         options=["--max-switches=0", "--max-step-accesses=100000"],
     ),
     *define_cases(
-        "file_times_after_crash",
-        "the crash image has no times, so that more schedules share a recovery run",
+        "inode_number_after_crash",
+        "the crash image has no inode numbers, so that more schedules share a recovery run",
         """#include <sys/stat.h>
         int main(int count, char** arguments) {
-          struct stat older, newer;
-          if (count == 1) {
-            close(creat("older", 0600));
-            sleep(2);
-            close(creat("newer", 0600));
-          }
-          if ((count > 1) == IS_AFFECTED && stat("older", &older) + stat("newer", &newer) == 0)
-            assert(older.st_mtime < newer.st_mtime);
+          struct stat status;
+          assert(fstat(open("data", O_RDWR | O_CREAT, 0600), &status) == 0);
+          const long identity = IS_AFFECTED ? status.st_ino : status.st_mtime;
+          long earlier_identity = 0;
+          if (scanf("%ld", &earlier_identity) == 1) assert(identity == earlier_identity);
+          printf("%ld", identity);
         }""",
         expected_kinds=[],
         options=["--bound=1", "--faults=crash", "--recovery-argument=recover"],

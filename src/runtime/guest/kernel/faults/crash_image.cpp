@@ -26,7 +26,7 @@ constinit RestoredState restored_state{};
 enum class NodeType : uint8_t {
   kRemoved,
   kInitial,   // Its address, its mode, and the entries of a directory.
-  kNew,       // Its mode, and the entries, the content or the target of a link.
+  kNew,       // Its mode and time, and the entries, the content or the target of a link.
   kRepeated,  // The Inode::image_number of an earlier kNew.
 };
 
@@ -100,7 +100,11 @@ class ImageWriter {
     write_type(is_initial ? NodeType::kInitial : NodeType::kNew);
     if (is_initial) write_number(to_address(inode));
     write_number(inode->mode);
-    if (!is_initial) inode->image_number = ++new_inode_count_;
+    if (!is_initial) {
+      inode->image_number = ++new_inode_count_;
+      // Finer times would differ between most schedules, which then shared no recovery run.
+      write_number(inode->modification_time.tv_sec);
+    }
     if (inode->is_directory()) return write_entries(*inode);
     if (is_initial) return;
     if (inode->is_link()) return write_text(inode->text);
@@ -181,7 +185,8 @@ class ImageReader {
     inode->is_changed = true;
     if (is_new) {
       inode->inherit_storage(directory);
-      inode->access_time = inode->modification_time = inode->change_time = {kStartUnixSeconds, 0};
+      inode->access_time = inode->modification_time =
+          inode->change_time = {static_cast<time_t>(read_number()), 0};
     }
     if (inode->is_directory()) {
       read_entries(*inode);
