@@ -52,6 +52,11 @@ TEST(Case, StaleRead) {
   thread.join();
 }
 
+TEST(Case, Death) {
+  EXPECT_DEATH({ fputs("full", stderr); abort(); }, "full");
+  EXPECT_NE(tmpfile(), nullptr);
+}
+
 TEST(Case, Reuse) {
   int* volatile stale = new int;
   increment_twice();
@@ -107,6 +112,13 @@ def test_trivial_google_test_has_no_deviation(client):
 def test_code_of_a_google_test_has_deviations(client, case_filter, deviation_name):
     run = client.explore_program(compile_google_test(), f"--gtest_filter={case_filter}")
     check_bug_needs_deviation(run, deviation_name)
+
+
+def test_only_the_own_files_of_a_death_test_get_faults(client):
+    options = ["--faults=read,write,metadata"]
+    run = client.explore_program(compile_google_test(), "--gtest_filter=*Death", options=options)
+    (bug,) = run.get_program()["bugs"]
+    assert "tmpfile()" in bug["message"]
 
 
 @pytest.mark.parametrize("framework", HEADERS)

@@ -14,6 +14,7 @@ inline constexpr TestFrameworkTraits kGoogleTestTraits{
                          "InitGoogle", "MakeAndRegisterTestInfo"}},
     .case_functions = {{"4Test3Run", "TestBody", "CreateTest", "DeleteSelf", "IfSupportedINS_4Test",
                         "SetUp", "TearDown"}},
+    .capture_functions = {{"14CapturedStream", "CaptureStream", "CaptureStd", "GetCapturedSt"}},
     .failure_separators = {{": Failure\n"}},
     .exception_phrase = "C++ exception ",
     .failure_terminators = {{"[  FAILED  ]"}}};

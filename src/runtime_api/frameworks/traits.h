@@ -33,6 +33,8 @@ struct TestFrameworkTraits {
   // Parts of the mangled names of the framework's functions that run a case, a fixture or global
   // set-up. The program's own code may be inlined into those.
   TextList<7> case_functions;
+  // The same for those that redirect the output of a case to a temporary file, or read that.
+  TextList<4> capture_functions{};
   // Of the names that its macros generate and number.
   TextList<2> generated_name_prefixes;
 

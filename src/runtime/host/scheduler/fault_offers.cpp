@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/guest/sanitizer/accepted_accesses.h"
+#include "runtime/host/support/framework_code.h"
 #include "runtime/host/support/program_objects.h"
 
 namespace heddle::runtime {
@@ -59,14 +60,16 @@ bool FaultOffers::is_exempt(ThreadId thread, bool is_exit) {
       (!is_exit && state_.framework_phases.is_framework_call(thread, context))) {
     return true;
   }
-  if (fault_free_boundaries == nullptr) return false;
+  if (fault_free_boundaries == nullptr && !has_framework_code()) return false;
   const uint32_t index = state_.stacks.find_stack_index(thread, context);
   if (index >= are_stacks_suppressed_.size()) are_stacks_suppressed_.resize(index + 1);
   std::optional<bool>& is_suppressed = are_stacks_suppressed_[index];
   if (!is_suppressed) {
-    is_suppressed = std::ranges::any_of(state_.call_stacks.get_stack(index), [](uint64_t address) {
-      return is_within_boundaries(*fault_free_boundaries, address);
-    });
+    const runtime_api::Stack& stack = state_.call_stacks.get_stack(index);
+    is_suppressed = is_capturing_output(stack) || std::ranges::any_of(stack, [](uint64_t address) {
+                      return fault_free_boundaries != nullptr &&
+                             is_within_boundaries(*fault_free_boundaries, address);
+                    });
   }
   return *is_suppressed;
 }

@@ -9,7 +9,13 @@
 namespace heddle::runtime {
 namespace {
 
-enum class CodeRole : uint8_t { kProgram, kStandardLibrary, kFramework, kFrameworkEntry };
+enum class CodeRole : uint8_t {
+  kProgram,
+  kStandardLibrary,
+  kFramework,
+  kFrameworkEntry,
+  kOutputCapture
+};
 
 struct RoleRange {
   AddressRange range;
@@ -30,6 +36,8 @@ CodeRole classify_function(std::string_view name, CodeRole default_role) {
   for (const runtime_api::TestFrameworkTraits* framework : runtime_api::kTestFrameworks) {
     if (!runtime_api::get_qualified_name(name).starts_with(framework->mangled_namespace)) continue;
     if (std::ranges::any_of(framework->case_functions, contains_part)) return CodeRole::kProgram;
+    if (std::ranges::any_of(framework->capture_functions, contains_part))
+      return CodeRole::kOutputCapture;
     return std::ranges::any_of(framework->entry_functions, contains_part)
                ? CodeRole::kFrameworkEntry
                : CodeRole::kFramework;
@@ -86,6 +94,12 @@ bool is_called_by_framework(const runtime_api::Stack& stack) {
     return find_code_role(address) != CodeRole::kStandardLibrary;
   });
   return caller != stack.end() && find_code_role(*caller) != CodeRole::kProgram;
+}
+
+bool is_capturing_output(const runtime_api::Stack& stack) {
+  return has_framework_code() && std::ranges::any_of(stack, [](uint64_t address) {
+           return find_code_role(address) == CodeRole::kOutputCapture;
+         });
 }
 
 bool is_framework_stack(const runtime_api::Stack& stack) {

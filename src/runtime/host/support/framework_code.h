@@ -19,4 +19,7 @@ bool is_framework_stack(const runtime_api::Stack& stack);
 // Whether the innermost frame of `stack` outside the standard libraries is a framework's.
 bool is_called_by_framework(const runtime_api::Stack& stack);
 
+// Whether a framework uses its own temporary file in `stack`, as for the output of a death test.
+bool is_capturing_output(const runtime_api::Stack& stack);
+
 }  // namespace heddle::runtime
