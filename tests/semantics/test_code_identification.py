@@ -110,3 +110,11 @@ def test_overridden_weak_function_is_not_monitored(client, compiler):
         int main(void) { RUN_THREADS(read_flags); }"""
     binary = compile_text(source, compiler=compiler, flags=(default,))
     assert client.explore_program(binary).exit_code == 0
+
+
+def test_clang_may_override_functions_of_a_prebuilt_google_test(client):
+    """The library's own destructors of Matcher stay in the binary, with a `lock sub`."""
+    source = '#include <gtest/gtest.h>\nTEST(Death, Abort) { EXPECT_DEATH(abort(), ""); }'
+    flags = ["-lgtest_main", "-lgtest"]
+    run = client.explore_program(compile_text(source, "cases.cpp", compiler="clang", flags=flags))
+    assert run.exit_code == 0

@@ -8,6 +8,7 @@
 #include "execution/program/debug_info.h"
 #include "execution/program/exempt_code.h"
 #include "execution/program/instruction_scan.h"
+#include "execution/program/uninstrumented_code.h"
 
 namespace heddle {
 namespace {
@@ -33,8 +34,13 @@ void add_atomic_instructions(const ElfFile& binary, InvisibleSynchronization& ma
   const ExemptCode exempt_code(binary);
   for (const CodeSection& part : split_code_at_symbols(binary)) {
     for (const MatchedInstruction& instruction : find_atomic_instructions(part.bytes)) {
-      const ElfSymbol* symbol = binary.find_symbol(part.address + instruction.offset);
-      if (symbol != nullptr && exempt_code.may_have_atomic_instructions(symbol->name)) continue;
+      const uint64_t address = part.address + instruction.offset;
+      const ElfSymbol* symbol = binary.find_symbol(address);
+      if (symbol != nullptr ? exempt_code.may_have_atomic_instructions(symbol->name)
+                            : exempt_code.has_test_framework() &&
+                                  is_overridden_framework_function(binary, address)) {
+        continue;
+      }
       matches.emplace(symbol != nullptr ? demangle_name(symbol->name) : kUnnamedFunction,
                       fmt::format("executes `{}`", instruction.mnemonic));
     }

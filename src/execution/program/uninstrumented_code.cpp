@@ -91,6 +91,24 @@ bool is_instrumented_function(const CodePart& part) {
           part.bytes.starts_with(encode_marker(kEarlierFunction)));
 }
 
+// The linker keeps the body of an overridden weak function, without its symbol. If it lies between
+// two functions of a framework's prebuilt library, it is part of that, and gets the names of one.
+void name_overridden_functions(std::vector<CodePart>& parts, const ExemptCode& exempt_code) {
+  const auto is_prebuilt = [&](const CodePart& part) {
+    return exempt_code.is_test_framework_code(part.names[0]) && !is_instrumented_function(part);
+  };
+  for (size_t previous = 0, next = 1; next < parts.size(); ++next) {
+    if (parts[next].names.empty()) continue;
+    if (!parts[previous].names.empty() && next > previous + 1 && is_prebuilt(parts[previous]) &&
+        is_prebuilt(parts[next])) {
+      for (size_t index = previous + 1; index < next; ++index) {
+        if (parts[index].has_declared_size) parts[index].names = parts[previous].names;
+      }
+    }
+    previous = next;
+  }
+}
+
 // Adds the targets of the direct calls in `part`. An operand byte that looks like a call adds an
 // arbitrary address, which at worst makes more code monitored.
 void collect_call_targets(const CodePart& part, std::set<uint64_t>& targets) {
@@ -139,6 +157,16 @@ std::vector<ElfSymbol> list_unsanitized_functions(const ElfFile& binary) {
   return functions;
 }
 
+bool is_overridden_framework_function(const ElfFile& binary, uint64_t address) {
+  std::vector<CodePart> parts = list_code_parts(binary);
+  const auto part = std::ranges::find_if(parts, [&](const CodePart& candidate) {
+    return address - candidate.address < candidate.bytes.size();
+  });
+  if (part == parts.end() || !part->names.empty()) return false;
+  name_overridden_functions(parts, ExemptCode(binary));
+  return !part->names.empty();
+}
+
 CodeClassification classify_code(const ElfFile& binary) {
   const ExemptCode exempt_code(binary);
   const auto is_test_framework = [&](auto name) {
@@ -148,7 +176,9 @@ CodeClassification classify_code(const ElfFile& binary) {
   std::optional<DebugInfo> debug_info;
   CodeClassification result;
   std::set<uint64_t> call_targets;
-  for (const CodePart& part : list_code_parts(binary)) {
+  std::vector<CodePart> parts = list_code_parts(binary);
+  name_overridden_functions(parts, exempt_code);
+  for (const CodePart& part : parts) {
     const auto exclude_code = [&](std::string_view code) {
       const uint64_t address = part.address + (code.data() - part.bytes.data());
       result.unmonitored_ranges.emplace(address, address + code.size());

@@ -37,6 +37,10 @@ std::vector<std::string> list_outdated_functions(const ElfFile& binary);
 // Returns the functions that have the attribute no_sanitize("thread"), without their names.
 std::vector<ElfSymbol> list_unsanitized_functions(const ElfFile& binary);
 
+// Whether `address` is in a function of a test framework's prebuilt library that has lost its
+// symbol to a definition of the program, as with Clang and a library that GCC has compiled.
+bool is_overridden_framework_function(const ElfFile& binary, uint64_t address);
+
 // A function counts as instrumented if a symbol or its unwind information gives its extent, and it
 // contains the compiler plugins' marker.
 CodeClassification classify_code(const ElfFile& binary);
