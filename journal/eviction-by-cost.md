@@ -38,3 +38,41 @@ With the new policy alone, [running ahead](running-ahead.md) cost three subtrees
 which no longer says what survives. It now compares them with the cost of the entries that the last eviction kept. In a chain it also no longer tries the switches to other threads, which go to other workers.
 In key order, subtrees with the same segments are further apart, so it starts at a quarter of that cost. Without this factor it stayed off for `ordered_index`, which then executed 2.7% of the program instead of 1.0 to 1.2%.
 These rules only change the order in which schedules run.
+
+## What each change gains
+
+Three builds ran the same chains at once, as nine processes on five CPUs of a loaded machine, with 2,730 MiB each. A chain has up to six whole subtrees, **including the first one of a cold process**. Each of the three rounds had other keys,
+and equal record hashes in all builds. The figures are core-ms per schedule.
+
+| Build | `lease_table_1` | `lease_table_2` | `lease_table_3` | Geometric mean, relative |
+|---|---|---|---|---|
+| d64d7fb2 without both changes | 6.20, 4.94, 5.21 | 5.37, 4.82, 4.64 | 2.24, 3.12, 2.78 | 1 |
+| With the new eviction | 5.59, 4.66, 5.62 | 4.90, 4.64, 4.58 | 2.67, 3.43, 2.87 | 0.99, 1.00, 1.03 |
+| And the new rule for running ahead | 5.64, 4.63, 4.87 | 5.13, 4.26, 4.60 | 2.44, 2.88, 2.79 | 0.98, 0.92, 0.98 |
+
+**Wrong guess:** the simulator's 30 to 40% fewer µs of misses promised 20% of the time. The executed accesses fell as simulated, but:
+
+- Evictions take 4 to 5% of the time instead of 1 to 2%.
+- A cheap segment costs more than its miss, which also ends the following of a tape. One subtree of `lease_table_2` took 1.0 s with an unlimited cache, and 8.1 s with 81,000 mostly cheap misses.
+- `lease_table_3` nearly fitted before, so it only loses cheap segments.
+
+With 1,200 MiB and windows of 48 schedules per thread, `replication.toml` had 0.97 in one pair of concurrent runs, from 0.71 to 1.13 by program.
+
+## What stands in the way
+
+| Obstacle | Measurement |
+|---|---|
+| A subtree's segments are larger than a worker's memory | A subtree of `lease_table_1` has about 3 GB of them, and its successors need those of the last 3 to 12. With an unlimited cache, the chain's third to ninth subtree took 12 to 19 s instead of 20 to 24 s; 14 subtrees of `lease_table_2` averaged 2.9 ms per schedule. |
+| The first subtree of a chain | It takes 1.3 to 4 times as long as the later ones. See [longer chains](subtree-chains.md#longer-chains). |
+| The replay loop of `lease_table` | About 25% of the time. An iteration has about 200 instructions and takes 17 ns; half of them are the scope of a temporary, and two loads from the second-level cache have about 40% of the samples. |
+| The rest of `lease_table_1` is flat | `find_entry` 7%, `prepare_page` 4%, and no other function over 3%. |
+| `replication.toml` is flat | As a mean over its programs, with the warm-up: translated code 21%, the kernel's clearing of new pages 10%, `prepare_page` 5%, and no other function over 3.1%. A third of e407710 needs 30% less. |
+| `libraries.toml` is [the scheduler's rules](step-instructions.md) | Translated code is 1.5%, `execute_single_step` 17% and clearing 7%. A third needs 42% less. |
+
+A cache that starts at 192 MiB instead of 640 clears fewer pages, but cost 1.02 on `replication.toml` and 1.01 on `libraries.toml`, in one pair of concurrent runs each.
+
+Two leads were not built:
+
+- **Chains of deviations.** The coordinator chains only thread switches. Of 100 uniform samples per program, those that start with a deviation were 3 to 13 in six of the night's `lease_table`, `log_append` and `mpmc_ring` tests,
+  and 14 to 50 in five replication tests. In one process, five such subtrees of `shard_rebalancing`, three steps apart, took 20.5 s and then 2.7 to 3.9 s each.
+- **Leases of several subtrees.** A worker that knew its next subtrees could run them child by child, which needs only a small cache. Its bound is the unlimited cache above.

@@ -107,7 +107,7 @@ class SessionServer {
       const runtime_api::Session& session, const runtime_api::BatchRequest& first_request) const {
     const runtime_api::Mode mode = configuration_.mode;
     if (runtime_api::is_memoizing_mode(mode)) {
-      ignores_measured_division_costs = configuration_.ignores_measured_costs;
+      ignores_measured_segment_costs = configuration_.ignores_measured_costs;
       return create_memoizing_runner(start_, configuration_.memory_budget_bytes, session,
                                      first_request);
     }

@@ -8,7 +8,7 @@
 namespace heddle::runtime {
 
 // See runtime_api::Configuration::ignores_measured_costs.
-inline bool ignores_measured_division_costs = false;
+inline bool ignores_measured_segment_costs = false;
 // Replaces the measured time of a segment then.
 inline constexpr uint64_t kTypicalTicksPerAccess = 10;
 
@@ -26,7 +26,7 @@ class DivisionPolicy {
   bool divides_segments() const { return is_dividing_; }
 
   void record_segment(Segment segment) {
-    if (ignores_measured_division_costs) {
+    if (ignores_measured_segment_costs) {
       segment.miss_tick_count = static_cast<uint64_t>(
           kTypicalTicksPerAccess * (segment.part_count > 1 ? kPartCostRatio : 1) *
           static_cast<double>(segment.missed_access_count));

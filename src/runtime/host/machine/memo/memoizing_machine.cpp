@@ -27,7 +27,7 @@ uint64_t get_heap_bytes() {
 
 void set_cost(SegmentEntry& entry, uint64_t tick_count) {
   constexpr uint64_t kMinTickCount = 4096;
-  if (ignores_measured_division_costs) {
+  if (ignores_measured_segment_costs) {
     tick_count = kTypicalTicksPerAccess * entry.result.access_count;
   }
   entry.cost.tick_count = std::max(tick_count, kMinTickCount);
