@@ -1,7 +1,8 @@
 """Prints the CPU time per schedule of programs with and without faults, for one or more builds.
 
 Each run has one job, bound 8 and a deadline, so that start-up costs little. Samples count as
-schedules. The programs without faults, and the builds, alternate in each round.
+schedules. The executions also include the ancestors that each pass runs again, whose share depends
+on where the deadline falls. The programs without faults, and the builds, alternate in each round.
 """
 
 import argparse
@@ -46,8 +47,8 @@ def list_cases(program_directory: Path) -> dict[str, tuple[list[str], list[str]]
     return cases
 
 
-def measure_run(build: Path, arguments: list[str]) -> tuple[float, int]:
-    """Returns the CPU microseconds per schedule, and the number of schedules."""
+def measure_run(build: Path, arguments: list[str]) -> tuple[float, float, int]:
+    """Returns the CPU microseconds per schedule and per execution, and the number of schedules."""
     with tempfile.TemporaryDirectory() as directory:
         command = [f"{build}/bin/heddle", "run", "--jobs=1", "--bound=8", "--format=json", "-q"]
         output = subprocess.run(
@@ -61,7 +62,8 @@ def measure_run(build: Path, arguments: list[str]) -> tuple[float, int]:
     count = program["schedule_count"] + program["statistics"]["sample_count"]
     activities = report["statistics"]["timing"]["activities"]
     seconds = sum(row["core_seconds"] for row in activities if row["name"] not in IDLE_ACTIVITIES)
-    return 1e6 * seconds / count, count
+    execution_count = count + program["statistics"]["ancestor_replay_count"]
+    return 1e6 * seconds / count, 1e6 * seconds / execution_count, count
 
 
 def main() -> None:
@@ -85,16 +87,16 @@ def main() -> None:
                 )
                 for faults, build in variants * options.rounds
             ]
-        reference_costs: dict[Path, float] = {}
+        references: dict[Path, list[float]] = {}
         for index, (faults, build) in enumerate(variants):
-            costs, counts = zip(
-                *(run.result() for run in runs[index :: len(variants)]), strict=True
+            columns = list(zip(*(run.result() for run in runs[index :: len(variants)]), strict=True))
+            medians = [statistics.median(column) for column in columns]
+            reference = references.setdefault(build, medians)
+            print(
+                f"{name} {faults} {build}: {', '.join(f'{cost:.0f}' for cost in columns[0])} us,",
+                f"ratio {medians[0] / reference[0]:.2f},",
+                f"per execution {medians[1] / reference[1]:.2f}, {medians[2]} schedules",
             )
-            median = statistics.median(costs)
-            ratio = median / reference_costs.setdefault(build, median)
-            cost_text = ", ".join(f"{cost:.0f}" for cost in costs)
-            result = f"{cost_text} us, ratio {ratio:.2f}, {max(counts)} schedules"
-            print(f"{name} {faults} {build}: {result}")
 
 
 if __name__ == "__main__":
