@@ -14,8 +14,7 @@ program must check it.
 | Compose starts in the executor | Chosen. The crashed start returns a crash image, and `RecoveryRunner` starts a fresh process on it. Equal files and output cost one recovery. |
 
 The second option leaves the scheduler almost unchanged: a fault is a deviation, offered from one table of policies.
-Its price is that a recovery run that misses the cache costs a process start, and is never memoized. Schedules with
-a crash are never predicted, and a crash before the first thread creation is replayed.
+Its price was a fresh process for each new recovery run, which [a later change](memoized-recovery.md) has removed.
 
 States are compared by additive hashes, so the hash of a state with one lost change follows from that of the whole state
 without reading the files again.
@@ -61,7 +60,7 @@ return false, both at once on one CPU. The ratios are of CPU times, with standar
 
 ### With faults
 
-The limit is twice the cost of a schedule without faults. These are CPU µs per schedule of `heddle run --jobs 1 --bound 8 --deadline 6s`, in three alternating runs on a loaded VM.
+The limit is twice the cost of a schedule without faults. [Memoized recovery runs](memoized-recovery.md) has later figures. These are CPU µs per schedule of `heddle run --jobs 1 --bound 8 --deadline 6s`, in three alternating runs on a loaded VM.
 Only `group_commit_log` completes, so the other rows have cold caches and include samples.
 
 | Program | None | `write`, `sync`, `read`, `metadata` | `crash` | `power_loss` | Ratios of the medians |
@@ -79,7 +78,3 @@ With the rule `fault:leveldb::DB::Open`, complete runs at bound 4 took 220 µs w
 
 `tests/semantics/test_random_faults.py` compares the states of generated programs with those of an independent enumerator.
 `HEDDLE_FAULT_SEED_COUNT` sets the number of programs.
-
-## What is left
-
-The memoizer would have to take its snapshot before `main`, and to run recovery runs, with the files as inputs. Only that removes the fresh process from each of LevelDB's schedules.

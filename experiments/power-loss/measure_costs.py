@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """Prints the CPU time per schedule of programs with and without faults, for one or more builds.
 
 Each run has one job, bound 8 and a deadline, so that start-up costs little. Samples count as
@@ -89,7 +90,9 @@ def main() -> None:
             ]
         references: dict[Path, list[float]] = {}
         for index, (faults, build) in enumerate(variants):
-            columns = list(zip(*(run.result() for run in runs[index :: len(variants)]), strict=True))
+            columns = list(
+                zip(*(run.result() for run in runs[index :: len(variants)]), strict=True)
+            )
             medians = [statistics.median(column) for column in columns]
             reference = references.setdefault(build, medians)
             print(
