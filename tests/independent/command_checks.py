@@ -117,8 +117,10 @@ def check_stop_reasons(run):
         "fail_fast": [event for event in starts if get_option(event, "fail-fast") is not None],
     }
 
-    def is_in_force(request, answer):
-        return request["start_time"] < answer["time"] and not any(
+    def is_in_force(request, answer, is_deadline):
+        number, unit = re.fullmatch(r"(\d+)(m?s)", get_option(request, "deadline") or "0s").groups()
+        delay_seconds = int(number) / (1000 if unit == "ms" else 1) if is_deadline else 0
+        return request["start_time"] + delay_seconds < answer["time"] and not any(
             get_effect_time(request) < resume["start_time"]
             and get_effect_time(resume) < answer["start_time"]
             for resume in resumes
@@ -127,7 +129,8 @@ def check_stop_reasons(run):
     for event, report in run.list_reports():
         reason = report["stop_reason"]
         if report["status"] == "incomplete" and not any(
-            is_in_force(request, event) for request in requests_by_reason[reason]
+            is_in_force(request, event, reason == "deadline")
+            for request in requests_by_reason[reason]
         ):
             yield f"{describe_event(event)} has the stop reason {reason}, which nobody requested"
         if (event["subcommand"], report["status"]) == ("cancel", "running") and not any(

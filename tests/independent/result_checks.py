@@ -304,11 +304,19 @@ def check_timing(run):
 
 
 def check_faulty_workers(run):
-    """Only a worker that computes wrong records is named."""
+    """Only a worker that computes wrong records is named, and no later run reuses that run."""
     faulty_names = {event["name"] for event in run.model.events["faulty_worker"]}
     for event, report in run.list_reports(includes_untrusted=True):
         if names := set(report["faulty_workers"]) - faulty_names:
             yield f"{describe_event(event)} names the correct workers {names}"
+        baseline = run.model.runs.get(report["baseline"])
+        if baseline and any(program["reused_from"] for program in report["programs"]):
+            for old_event, old_report in baseline.list_reports(includes_untrusted=True):
+                if (
+                    old_report["faulty_workers"]
+                    and old_event["time"] < run.submission["start_time"]
+                ):
+                    yield f"reuses {baseline.run_id}, which names a faulty worker"
 
 
 RESULT_CHECKS = (
