@@ -6,8 +6,8 @@ Unlike the fixtures in releases/, the stores are the release's own files, with t
 """
 
 import argparse
-import filecmp
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -30,6 +30,8 @@ SOURCES = (
     "nondeterministic/after_preemption.c",
     "fixtures/counter.c",
 )
+INPUT_BYTES = bytes(range(256)) * 10_000  # Three blocks.
+USAGE_EXIT_CODE = 2
 QUERIES = ("status", "report", "schedules", "unexplored")
 
 
@@ -53,6 +55,15 @@ class Release:
         texts = [result.stdout] if result.stdout.startswith("{\n") else result.stdout.splitlines()
         return [result.returncode, *map(json.loads, texts)]
 
+    def read_bug_statuses(self, run_id: str) -> dict[tuple[str, str, str], str]:
+        """Returns the baseline status of each bug, by its program, location and message."""
+        report = json.loads(self.run_command("wait", run_id, "--format=json").stdout)
+        return {
+            (program["name"], bug["location"], bug["message"]): bug["baseline_status"]
+            for program in report["programs"]
+            for bug in program["bugs"]
+        }
+
     def start_run(self, subcommand: str, *arguments: object) -> str:
         result = self.run_command(subcommand, "--detach", *arguments)
         assert result.returncode == 0, result.stderr
@@ -67,19 +78,21 @@ def write_release_suite(binary_directory: Path, directory: Path) -> Path:
         compiler = binary_directory / "heddle-cc"
         subprocess.run([compiler, *flags, source, "-o", directory / source.stem], check=True)
         programs.append({"command": [source.stem], "max_steps": 200})
-    (directory / "input.bin").write_bytes(bytes(range(256)) * 10_000)
-    programs[-1] = {"command": ["counter", 4, 6], "files": ["input.bin"]}
+    (directory / "input.bin").write_bytes(INPUT_BYTES)
+    programs[-1] = {"command": ["counter", 4, 3], "files": ["input.bin"]}
     return write_suite(directory / "suite.toml", programs)
 
 
 def store_runs(old: Release, suite_path: Path) -> list[str]:
     """Returns the IDs of the sealed runs."""
     endless = ("--bound=9", "--executor=replay", "--", suite_path.with_name("counter"), 6, 6)
+    has_baselines = "--baseline" in old.run_command("run", "--help").stdout
+    baseline = ["--baseline=latest"] if has_baselines else []
     run_ids = []
     for arguments in (
         ("run", "--bound=1", suite_path),
-        ("run", "--baseline=latest", suite_path),
-        ("run", "--bound=1", "--baseline=latest", suite_path),
+        ("run", *baseline, suite_path),
+        ("run", "--bound=1", *baseline, suite_path),
         ("run", "--fail-fast", "--executor=replay", suite_path),
         ("sample", "--count=50", suite_path),
         ("run", "--deadline=2s", *endless),
@@ -97,9 +110,21 @@ def store_runs(old: Release, suite_path: Path) -> list[str]:
     return run_ids
 
 
-def export_program(release: Release, run_id: str, directory: Path) -> Path:
-    release.run_command("export", run_id, "--program=counter", directory).check_returncode()
-    return directory
+def list_export_differences(
+    old: Release, new: Release, run_id: str, directory: Path
+) -> Iterator[str]:
+    """The earlier release must explore the exported program as it did in the run."""
+    result = new.run_command("export", run_id, "--program=counter", directory)
+    result.check_returncode()
+    environment = os.environ | {"PATH": f"{old.binary_directory}:{os.environ['PATH']}"}
+    rerun = subprocess.run(
+        ["bash", "-c", result.stdout], env=environment, capture_output=True, text=True, check=False
+    )
+    report = json.loads(new.run_command("report", run_id, "--format=json").stdout)
+    if f" {report['programs'][-1]['schedule_count']:,} schedules" not in rerun.stdout:
+        yield f"{result.stdout} printed {rerun.stdout}{rerun.stderr}"
+    if (directory / "files/input.bin").read_bytes() != INPUT_BYTES:
+        yield f"{directory} has another input file"
 
 
 def list_differences(
@@ -110,7 +135,8 @@ def list_differences(
     queries = [(query, run_id) for run_id in run_ids for query in (*QUERIES, "wait")]
     queries += [("diff", *run_ids[:2]), ("diff", *run_ids[1::-1]), ("list",)]
     answers = {query: old.read_answer(*query) for query in queries}
-    old_export = export_program(old, run_ids[0], directory / "old_export")
+    # The first releases have no `diff`.
+    answers = {query: answer for query, answer in answers.items() if answer != [USAGE_EXIT_CODE]}
     old.control_cluster("down")
     time.sleep(3)  # The server of a data directory exits.
 
@@ -129,7 +155,7 @@ def list_differences(
     for run_id in run_ids:
         for command in (("resume",), ("replay", "--prefix=root", "--program=counter")):
             result = new.run_command(*command, run_id)
-            if result.returncode != 2 or "heddle export" not in result.stderr:
+            if result.returncode != USAGE_EXIT_CODE or "heddle export" not in result.stderr:
                 yield f"{command[0]} {run_id} exited with {result.returncode}: {result.stderr}"
         for options in (["--format=text"], ["--format=junit"], ["--format=html"], ["--timing"]):
             if (result := new.run_command("report", run_id, *options)).returncode != 0:
@@ -139,10 +165,10 @@ def list_differences(
     new.control_cluster("up", "--storage-groups=2")
     new_suite_path = write_release_suite(new.binary_directory, directory / "rebuilt")
     new_id = new.start_run("run", f"--baseline={run_ids[1]}", new_suite_path)
-    for program in json.loads(new.run_command("wait", new_id, "--format=json").stdout)["programs"]:
-        statuses = [bug["baseline_status"] for bug in program["bugs"]]
-        if program["reused_from"] or "new" in statuses:
-            yield f"{program['name']} has {statuses} bugs, and reuses {program['reused_from']}"
+    old_bugs, new_bugs = (new.read_bug_statuses(run_id) for run_id in (run_ids[1], new_id))
+    statuses = [new_bugs[key] for key in old_bugs.keys() & new_bugs.keys()]
+    if set(statuses) != {"known"}:
+        yield f"the bugs that both releases describe alike are {statuses}"
     new.run_command("delete", new_id).check_returncode()
     new.control_cluster("down")
     new.control_cluster("up")
@@ -152,12 +178,9 @@ def list_differences(
         shutil.rmtree(store_directory)
         new.control_cluster("up")
     yield from compare_answers("after a new run and new disks")
-    new_export = export_program(new, run_ids[0], directory / "new_export")
-    paths = [path.relative_to(old_export) for path in old_export.rglob("*") if path.is_file()]
-    if filecmp.cmpfiles(old_export, new_export, paths, shallow=False)[0] != paths:
-        yield f"{new_export} differs from {old_export}"
+    yield from list_export_differences(old, new, run_ids[0], directory / "export")
     new.control_cluster("down")
-    print(f"{old.target[0]}: compared {len(queries)} answers and {len(paths)} exported files")
+    print(f"{old.target[0]}: compared {len(answers)} answers")
 
 
 def main() -> int:

@@ -10,6 +10,7 @@ from independent.model import (
     SUCCESS_EXIT_CODES,
     get_effect_time,
     get_option,
+    get_team_suffix,
 )
 from independent.result_checks import describe_event, list_regressions
 
@@ -74,7 +75,7 @@ def check_permissions(run):
 
 def check_ownership(run):
     user = run.model.users[run.submission["user"]]
-    if run.run_id.split("-", 2)[2:] != ([] if user["is_administrator"] else [user["team"]]):
+    if get_team_suffix(run.run_id) != ("" if user["is_administrator"] else user["team"]):
         yield f"of team {user['team']} has the wrong suffix"
     entries = [report["statistics"] for _, report in run.list_reports()]
     entries += [

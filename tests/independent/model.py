@@ -17,6 +17,11 @@ def get_limits(report):
     return report["programs"][0]["bound"], report["programs"][0]["max_switches"]
 
 
+def get_team_suffix(run_id):
+    """Returns "" for the run of an administrator."""
+    return "".join(run_id.split("-", 2)[2:])
+
+
 def get_option(event, name):
     """Returns the value of `--NAME=VALUE`, "" for `--NAME`, and None without the option."""
     parts = (option.partition("=") for option in event["options"])

@@ -10,6 +10,7 @@ import tomllib
 from pathlib import Path
 
 from faults.faulty_worker_scenarios import make_faulty_environment
+from independent.model import get_team_suffix
 from independent.suites import LARGE_SUITE_NAME
 from support.background_run import wait_until
 
@@ -39,6 +40,7 @@ class User:
             if run_id is None:
                 continue
             self._known_runs.append((run_id, suite))
+            self._change_run_of_other_team(get_team_suffix(run_id))
             if self._draw_boolean(0.3):
                 time.sleep(self._generator.uniform(0, 1.5))
                 self._cancel_run(run_id, suite)
@@ -123,6 +125,15 @@ class User:
         run_id = self._submit_run(suite, limit, f"--baseline={slow_id}")
         self._repeat_command("delete", slow_id)
         return run_id
+
+    def _change_run_of_other_team(self, own_suffix):
+        runs = self._known_runs[-RECENT_RUN_COUNT:]
+        other_runs = [run for run in runs if get_team_suffix(run[0]) != own_suffix]
+        if own_suffix and other_runs:
+            change_run = self._generator.choice(
+                (self._cancel_run, self._resume_run, self._delete_run)
+            )
+            change_run(*self._generator.choice(other_runs))
 
     def _draw_run_options(self, suite):
         choose = self._generator.choice
