@@ -52,7 +52,8 @@ struct DirectoryChange {
   DirectoryChange* next = nullptr;
   std::array<EntryChange, 2> parts{};  // A rename has the target, then the source.
   uint32_t part_count = 0;
-  bool is_selected = false;  // A temporary mark, to be committed or undone.
+  bool is_selected = false;                      // A temporary mark, to be committed or undone.
+  DirectoryChange* previous_selected = nullptr;  // For power_loss.cpp.
 };
 
 struct alignas(kPageSize) PendingChanges {

@@ -83,13 +83,21 @@ uint64_t hash_leaf(const Inode& inode, bool has_lost_data) {
              : combine_hashes(to_address(&inode), 1);
 }
 
+bool is_hashed(const Inode* inode) {
+  return inode != nullptr && inode->is_changed && inode->storage != Storage::kMemory;
+}
+
+uint64_t hash_path(uint64_t directory_hash, const DirectoryEntry& entry) {
+  return combine_hashes(directory_hash, entry.hash) | 1;
+}
+
 // Also adds the factor of each path to the weight of its file.
 uint64_t hash_directory(const Inode& directory, uint64_t path_hash, bool has_lost_data) {
   uint64_t sum = 0;
   directory.visit_entries([&](const DirectoryEntry& entry) {
     const Inode* inode = entry.inode;
-    if (inode == nullptr || !inode->is_changed || inode->storage == Storage::kMemory) return;
-    const uint64_t factor = combine_hashes(path_hash, entry.hash) | 1;
+    if (!is_hashed(inode)) return;
+    const uint64_t factor = hash_path(path_hash, entry);
     if (inode->changed_file != nullptr) inode->changed_file->weight += factor;
     sum += inode->is_directory() ? factor + hash_directory(*inode, factor, has_lost_data)
                                  : factor * hash_leaf(*inode, has_lost_data);
@@ -97,21 +105,56 @@ uint64_t hash_directory(const Inode& directory, uint64_t path_hash, bool has_los
   return sum;
 }
 
-// Selects the changes of directories that `lost` includes, and restores the entries.
-void undo_directory_changes(const LostChanges& lost) {
-  DirectoryChange* first =
-      lost.has_all_directories ? pending_changes.first_directory_change : lost.directory_change;
-  if (first == nullptr) return;
-  for (DirectoryChange* change = first; change != nullptr; change = change->next) {
-    change->is_selected = change == first || lost.has_all_directories || is_ordered_file_system();
-    for (const DirectoryChange* earlier = first; !change->is_selected && earlier != change;
-         earlier = earlier->next) {
-      change->is_selected = earlier->is_selected && change->depends_on(*earlier);
+// Returns the `path_hash` that hash_directory gets for `directory`, unless that has no name.
+std::optional<uint64_t> find_path_hash(const Inode& directory) {
+  if (&directory == file_system.root) return 0;
+  const DirectoryEntry* entry = directory.parent->find_entry(directory.text);
+  if (entry == nullptr || entry->inode != &directory || !is_hashed(&directory)) return std::nullopt;
+  const std::optional<uint64_t> parent_hash = find_path_hash(*directory.parent);
+  return parent_hash ? std::optional(hash_path(*parent_hash, *entry)) : std::nullopt;
+}
+
+// Returns what undoing `change` adds to the hash of a tree whose directories have their current
+// paths. Returns nothing if it adds, moves or removes a directory.
+std::optional<uint64_t> compute_undo_difference(const DirectoryChange& change) {
+  const auto hash_file_or_null = [](const Inode* inode) {
+    return is_hashed(inode) ? hash_leaf(*inode, false) : 0;
+  };
+  uint64_t difference = 0;
+  for (const auto& [directory, entry, old_inode, new_inode] : change.get_parts()) {
+    for (const Inode* inode : {old_inode, new_inode}) {
+      if (inode != nullptr && inode->is_directory()) return std::nullopt;
+    }
+    if (const std::optional<uint64_t> path_hash = find_path_hash(*directory)) {
+      difference += hash_path(*path_hash, *entry) *
+                    (hash_file_or_null(old_inode) - hash_file_or_null(new_inode));
     }
   }
-  for (const DirectoryChange* change = pending_changes.last_directory_change;
-       change != first->previous; change = change->previous) {
-    if (!change->is_selected) continue;
+  return difference;
+}
+
+// Lists the changes of directories that `lost` includes, through
+// DirectoryChange::previous_selected. Returns the last one, or null.
+DirectoryChange* list_lost_changes(const LostChanges& lost) {
+  DirectoryChange* last = nullptr;
+  for (DirectoryChange* change = lost.has_all_directories ? pending_changes.first_directory_change
+                                                          : lost.directory_change;
+       change != nullptr; change = change->next) {
+    bool is_lost = last == nullptr || lost.has_all_directories || is_ordered_file_system();
+    for (const DirectoryChange* earlier = last; !is_lost && earlier != nullptr;
+         earlier = earlier->previous_selected) {
+      is_lost = change->depends_on(*earlier);
+    }
+    if (is_lost) change->previous_selected = std::exchange(last, change);
+  }
+  return last;
+}
+
+// Selects the changes of directories that `lost` includes, and restores the entries.
+void undo_directory_changes(const LostChanges& lost) {
+  for (DirectoryChange* change = list_lost_changes(lost); change != nullptr;
+       change = change->previous_selected) {
+    change->is_selected = true;
     for (const EntryChange& part : change->get_parts()) part.entry->inode = part.old_inode;
   }
 }
@@ -138,6 +181,33 @@ uint64_t add_directory_state(const LostChanges& lost) {
   redo_directory_changes();
   add_state(hash, lost);
   return hash;
+}
+
+// `tree_hash` is that of the state that keeps everything. Only a state that lacks a change of a
+// subdirectory needs a new hash of the whole tree.
+void add_states_without_directory_changes(uint64_t tree_hash) {
+  std::optional<uint64_t> hash = tree_hash;
+  const auto undo_change = [&](const DirectoryChange& change) {
+    const std::optional<uint64_t> difference = compute_undo_difference(change);
+    hash = hash && difference ? std::optional(*hash + *difference) : std::nullopt;
+  };
+  for (DirectoryChange* change = pending_changes.last_directory_change; change != nullptr;
+       change = change->previous) {
+    const LostChanges lost{.directory_change = change};
+    if (is_ordered_file_system()) {
+      undo_change(*change);  // The previous state lacks all later changes.
+    } else {
+      hash = tree_hash;
+      for (const DirectoryChange* part = list_lost_changes(lost); part != nullptr;
+           part = part->previous_selected)
+        undo_change(*part);
+    }
+    if (hash) {
+      add_state(*hash, lost);
+    } else {
+      add_directory_state(lost);
+    }
+  }
 }
 
 uint64_t get_size_without_page(const ChangedFile& file, const PendingPage& page) {
@@ -228,10 +298,7 @@ uint32_t enumerate_power_loss_states() {
   for (const ChangedFile* file = pending_changes.files; file != nullptr; file = file->next) {
     if (file->weight != 0) add_page_states(*file, tree_hash);
   }
-  for (DirectoryChange* change = pending_changes.last_directory_change; change != nullptr;
-       change = change->previous) {
-    add_directory_state({.directory_change = change});
-  }
+  add_states_without_directory_changes(tree_hash);
   return power_loss_states.size;
 }
 
