@@ -146,3 +146,5 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Review of the leak check, faults and io_uring](faults-review.md)
 - [A review of storage groups, chunk files and worker exclusion](storage-groups-review.md)
 - [A first use of processes and shell commands](first-use-of-processes.md)
+- [A first use of the new features in combination](first-use-of-combined-features.md)
+- [The cost of each new feature on small and large inputs](feature-timing.md)
