@@ -26,7 +26,7 @@ About 180 small programs with a known verdict ran with GCC 12, and with Clang 14
 | An acknowledgement through `std::cout` after `sync_with_stdio(false)` | no bug, since the recovery run never saw it |
 | An access to a shared mapping after `munmap`, while another process has it | no bug |
 
-Seven of the ten need two features at once. Four concern what outlasts a crash besides the files' bytes, which the comparison with an oracle of file states cannot see.
+Most need two features at once. Four concern what outlasts a crash besides the files' bytes, which the comparison with an oracle of file states cannot see.
 [A kill between two stores](store-steps.md) has its own entry.
 
 ## Choices
