@@ -5,7 +5,7 @@ leaks, suppressions and test frameworks.
 
 ## Method
 
-About 180 small programs with a known verdict ran with GCC 12, and with Clang 14. The correct ones also ran natively. They are not kept.
+About 200 small programs with a known verdict ran with GCC 12, and 180 of them with Clang 14. The correct ones also ran natively. They are not kept.
 
 - 121 of them ran with both executors, and with three jobs. The 116 that both finished had equal counts and bugs.
 - A CMake project with GoogleTest ran through `--ctest`. Single programs ran through `sample`, `estimate`, `replay --gdb` and each report format, and a suite under a deadline.
@@ -42,6 +42,7 @@ and Linux has file systems with that granularity. Inode numbers depend on the cr
 
 - A power loss does not reset the monotonic clock, and unflushed wide output does not reach the recovery run.
 - A robust mutex stays locked across its owner's `exec`, and once a later thread has the number of its ended owner.
+- Only the root shows that a test is long, so a much longer recovery run is a `hang`.
 - A child that aborts on an injected fault is a bug, even if its parent expects that. This is the known case of a death outside the root.
 
 The recovery run has the same process ID as the first start, as in a container. So a test that takes a stale PID file for a running process fails.
