@@ -93,6 +93,15 @@ def start_target(arguments: argparse.Namespace, directory: Path) -> Iterator[lis
         subprocess.run([*command, "down", directory], stdout=sys.stderr, check=False)
 
 
+def measure_native_run(program: Table, native_directory: str, run_count: int) -> float:
+    """Returns the median CPU seconds of the program's native build."""
+    directory = Path(program["working_directory"])
+    executable = directory / program["command"][0]
+    native_executable = executable.parent / native_directory / executable.name
+    command = [str(native_executable), *program["command"][1:]]
+    return measure_median_cpu_seconds(command, directory, run_count)
+
+
 class Benchmark:
     def __init__(self, arguments: argparse.Namespace, directory: Path, target: list[str]) -> None:
         self.arguments = arguments
@@ -106,7 +115,11 @@ class Benchmark:
 
     def measure_run(self, programs: list[Table]) -> None:
         """Submits `programs` as one run and records its figures."""
-        native_seconds = {entry["name"]: self.measure_native_run(entry) for entry in programs}
+        native_directory, run_count = self.arguments.native_directory, self.arguments.native_runs
+        native_seconds = {
+            entry["name"]: measure_native_run(entry, native_directory, run_count)
+            for entry in programs
+        }
         start_cpu_seconds, start_server_seconds = self.read_cpu_seconds()
         start_time = time.monotonic()
         report = self.run_suite(programs)
@@ -127,13 +140,6 @@ class Benchmark:
         self.server_cpu_seconds += end_server_seconds - start_server_seconds
         for name, measurement in measurements.items():
             self.rows.append((total if len(programs) == 1 else measurement).build_row(name))
-
-    def measure_native_run(self, program: Table) -> float:
-        directory = Path(program["working_directory"])
-        executable = directory / program["command"][0]
-        native_executable = executable.parent / self.arguments.native_directory / executable.name
-        command = [str(native_executable), *program["command"][1:]]
-        return measure_median_cpu_seconds(command, directory, self.arguments.native_runs)
 
     def read_cpu_seconds(self) -> tuple[float, float]:
         """Returns the CPU time of all processes, and of the coordinators and storage nodes."""
