@@ -39,3 +39,5 @@ since the waiters of a contended lock do poll all the time; a change of any atom
 - Two roots of Concurrency Kit, two of liburcu and one of mimalloc still pass a step limit. Whether they end was not established.
 - A root runs twice, to confirm it.
 - A single thread has no batches, so `ck_pr_bts` takes 93 s. `ck_pr_bin` is cut as "only polling" while it ORs bits that are already set.
+
+Batches have no figure from alternating runs. They are a rule, so a build without them has other records, and blocks the roots that they are for.

@@ -39,3 +39,18 @@ The replication tests gained nothing. Six stayed within 30%, and the two slowest
 the positions differ, so that does not separate a cost of the parts from the variation within the tree.
 
 The [review](prediction-review.md) found wrong results in the first version.
+
+## In alternating runs
+
+By the method and on the last build of [the changes to a step](step-instructions.md#each-change-in-alternating-runs), with four chains per program, and with `divides_segments` returning false. The last bytes of the record hashes were equal.
+
+| Core-ms per schedule | Undivided | Divided | Ratio of the medians |
+|---|---|---|---|
+| `lease_table_1` | 19.7, 19.8, 18.6 | 5.79, 5.65, 5.83 | 0.29 |
+| `lease_table_3` | 16.0, 15.9, 15.4 | 1.80, 1.75, 1.68 | 0.11 |
+| `lease_table_5` | 7.56, 7.77, 7.39 | 0.735, 0.714, 0.720 | 0.10 |
+| `log_append_1` | 0.951, 0.991, 0.953 | 0.798, 1.09, 1.00 | 1.05 |
+| `log_append_3` | 0.505, 0.605, 0.475 | 0.543, 0.554, 0.531 | 1.08 |
+| `log_append_5` | 1.01, 1.11, 0.999 | 0.984, 1.04, 0.981 | 0.98 |
+
+`lease_table` gains 3 to 10 times. `log_append` no longer gains in these chains.

@@ -76,3 +76,15 @@ A replayed schedule of `bug_before_clock_poll` takes 20 ms instead of 72.
 ## What is not fused
 
 Loops over mutexes, and loops whose stores keep a history, as `long_finite_loop.c` has. A third of that test's time was the linear scan in `AccessLog::compare_with_range`.
+
+## In alternating runs
+
+By the method and on the last build of [the later changes](step-instructions.md#each-change-in-alternating-runs), with and without `enable_fusion`. The last bytes of the record hashes were equal.
+
+| Core-ms per schedule | Without | With | Ratio of the medians |
+|---|---|---|---|
+| Three threads that spin 1,500 times before they sleep | 1.01, 1.05, 0.788 | 0.137, 0.138, 0.161 | 0.14 |
+| `concurrent_queue` | 14.8, 15.8, 15.0 | 11.3, 11.3, 11.3 | 0.75 |
+| `async_logger` | 7.14, 7.59, 7.27 | 8.14, 8.03, 7.65 | 1.11 |
+
+`concurrent_queue` gains only since fusion goes on while the starvation check is suspended. `async_logger` was cheaper without fusion in all three rounds.

@@ -104,3 +104,22 @@ Still missed: a stale pointer to a temporary that a later step reuses out of ord
 
 Over the first 100 to 1,300 schedules of two chains, the fixes raised the executed accesses of `read_repair` by 11%, and changed those of the other seven replication tests by at most 1.5%.
 In those single runs on a loaded machine, a schedule took 0.94 to 1.25 times as long. A flag per size class could spare the helper call where a thread has never freed a temporary.
+
+## In alternating runs
+
+8e99432b against its parent, in three alternating rounds on 32 idle cores, with four chains per program (`predict_suite --samples 4 --windows 3 --sample-directory`). The chains start at equal keys.
+The records cannot be equal, since the pools change addresses and the offers of reuse.
+
+| Core-ms per schedule | Before | After | Ratio of the medians |
+|---|---|---|---|
+| `raft_log` | 1.57, 1.82, 1.73 | 1.76, 1.94, 1.39 | 1.02 |
+| `chain_replication` | 9.83, 9.33, 8.53 | 10.1, 10.3, 9.53 | 1.08 |
+| `read_repair` | 11.0, 12.6, 11.7 | 2.22, 2.77, 2.18 | 0.19 |
+| `group_commit` | 10.7, 9.78, 9.71 | 11.5, 14.5, 13.3 | 1.36 |
+| `snapshot_transfer` | 1.19, 1.87, 1.63 | 1.78, 1.86, 1.77 | 1.09 |
+| `crdt_merge` | 2.09, 2.84, 2.69 | 2.38, 2.39, 2.46 | 0.89 |
+| `hinted_handoff` | 3.54, 3.84, 3.19 | 3.90, 4.23, 3.65 | 1.10 |
+| `shard_rebalancing` | 19.9, 19.0, 18.9 | 18.6, 20.6, 15.4 | 0.98 |
+| Geometric mean | | | 0.86 |
+
+All of that gain is `read_repair`'s. `group_commit` was slower in every round, and the others are within the noise, although they execute less.

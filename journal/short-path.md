@@ -59,3 +59,14 @@ primitives together had about a third of the time, and no function of theirs ove
 segments, and the race filter's logs. In `counter_benchmark` the scheduler had less. Most of its samples were at loads that follow a store to a new line or a load of a
 stored segment. So a step costs memory traffic, and a branch that skips computation gains little. The next gain needs fewer bytes per step: reuse of the scheduler's
 work for a whole run of a tape, or freeing stores and clocks that no thread can read any more.
+
+## In alternating runs
+
+The repeated choice alone, by the method and on the last build of [the later changes](step-instructions.md#each-change-in-alternating-runs), with `is_choice_unchanged` returning false. The last bytes of the record hashes were equal.
+
+| Core-ms per schedule | Without | With |
+|---|---|---|
+| `async_logger` | 7.91, 8.03, 8.54 | 8.14, 8.03, 7.65 |
+| `concurrent_queue` | 11.8, 12.8, 12.2 | 11.3, 11.3, 11.3 |
+
+It gains 8% on `concurrent_queue`, and nothing above the noise on `async_logger` or the four cheap programs. The other three changes of this entry were not timed again.

@@ -101,3 +101,25 @@ A third of e407710 is about 7 ms for the 11,500 steps of `async_logger`, and 12 
 
 `LockWhenGuard` has about 200,000 steps, of which a quarter were single before change 7. Its ten threads poll in turns of 129 steps, and each turn needs about 30 single steps to find, record and confirm its loop again.
 By estimate, keeping a thread's plan from one turn to the next saves at most half of those, so three native runs would need fusion across thread switches.
+
+## Each change in alternating runs
+
+The changes were applied one after another to 47b57ed8, without the other commits of that day. In each of three rounds on 32 idle cores, each build in turn ran the same three chains per program
+(`predict_suite --samples 3 --windows 3 --sample-directory`). Cells are core-ms per schedule, and a ratio divides a row's median by that of the row above. The last column is the geometric mean of the four cheap programs of the first table.
+
+| Last change | `async_logger` | Ratio | `concurrent_queue` | Ratio | Cheap programs |
+|---|---|---|---|---|---|
+| None | 10.8, 9.60, 10.2 |  | 19.6, 19.5, 21.8 |  | 0.33, 0.37, 0.41 |
+| 1 | 8.53, 8.91, 9.87 | 0.88 | 19.5, 19.1, 19.7 | 0.99 | 0.36, 0.40, 0.41 |
+| 2 | 9.29, 9.19, 9.18 | 1.03 | 18.2, 19.3, 20.0 | 0.99 | 0.37, 0.39, 0.38 |
+| 3 | 8.82, 9.04, 9.27 | 0.98 | 18.0, 18.3, 19.1 | 0.95 | 0.37, 0.41, 0.44 |
+| 4 | 9.21, 7.89, 8.57 | 0.95 | 17.4, 18.9, 18.9 | 1.03 | 0.36, 0.35, 0.38 |
+| 5 | 7.46, 8.07, 8.33 | 0.94 | 15.9, 15.6, 16.2 | 0.84 | 0.32, 0.35, 0.38 |
+| The prefetches of 196e5ae1 | 7.99, 7.75, 7.96 | 0.99 | 15.5, 15.5, 15.5 | 0.97 | 0.34, 0.40, 0.35 |
+| 6 | 7.52, 7.73, 7.93 | 0.97 | 15.4, 14.7, 15.1 | 0.98 | 0.38, 0.34, 0.40 |
+| 7 | 7.87, 8.12, 7.45 | 1.02 | 11.4, 11.3, 11.6 | 0.75 | 0.33, 0.37, 0.36 |
+| 8 | 7.36, 10.3, 7.58 | 0.96 | 11.4, 14.0, 11.5 | 1.00 | 0.28, 0.36, 0.31 |
+| 8 again, at the end of the round | 8.14, 8.03, 7.65 | | 11.3, 11.3, 11.3 | | 0.37, 0.35, 0.33 |
+
+Changes 5 and 7 gain on `concurrent_queue` in every round, and so does 1 on `async_logger`. No other single change exceeds the noise, which the last two rows show. Together they take the two library tests to
+0.75 and 0.59. The last bytes of the record hashes were equal in all builds, except for `async_logger`, whose fingerprints follow the size of the runtime.
