@@ -1,5 +1,15 @@
 // Runs the schedules of a suite's programs on memoizing processes alone, without workers or
-// storage, and prints where their time goes. docs/contributors/performance.md explains the columns.
+// storage, and prints where their time goes.
+//
+//   executed             The share of the program's accesses that ran
+//   steps, hits, misses  Per schedule, like parts (of divided segments) and fused (steps)
+//   imports              Hits from another process, per schedule
+//   run, record, share, evict, predict, align
+//                        Shares of the time; the rest is hits, the scheduler and the detector
+//   predicted            Schedules whose prediction was confirmed
+//   followed, late       Hits that a tape supplied, and those whose writes were needed later
+//   ahead, ahead_used    Schedules that were run ahead, and results that were used
+//   failed_speculations  Runs that fusion or an omitted stack hash made repeat
 //
 // Usage: profile_executor SUITE NAME_PATTERN JOBS SECONDS_PER_PROGRAM
 
