@@ -63,7 +63,10 @@ struct FetchState {
   }
 
   static Error make_absence_error(const ObjectId& id) {
-    return {ErrorCode::kNotFound, fmt::format("object {} is not stored", id)};
+    return {ErrorCode::kNotFound,
+            fmt::format("object {} is not stored; its run may have just been deleted, and "
+                        "`heddle list` shows the runs",
+                        id)};
   }
 };
 

@@ -1,4 +1,5 @@
 #include "cluster/run/control_protocol.h"
+#include "storage/ledger/storage_methods.h"
 #include "unit/coordinator/report_checks.h"
 
 namespace heddle {
@@ -43,6 +44,29 @@ TEST(ListingTest, ListsAllProgramsWithOneQueryOfTheRun) {
   EXPECT_TRUE(listing.text == expected_text);
   EXPECT_EQ(listing.run_query_count, 1);
   EXPECT_EQ(read_json_listing(cluster, run_id, "", /*reads_to_end=*/false).write_count, 1);
+}
+
+TEST(ListingTest, NamesADeletionAsTheCauseOfAMissingChunk) {
+  SimulatedCluster cluster;
+  const std::string run_id = cluster.submit_run({kSmallProgram});
+  cluster.wait_for_run(run_id);
+  bool has_requested_chunks = false;
+  cluster.simulation.drops_request = [&](const auto&, const auto&, const std::string& path) {
+    has_requested_chunks |= path == storage_methods::kGetChunks.path;
+    return path == storage_methods::kGetChunks.path;
+  };
+  std::optional<Result<>> listed;
+  cluster.get_client().stream_listing(run_id, {.write_lines = [](auto) { return true; }},
+                                      [&](const Result<>& result) { listed = result; });
+  ASSERT_TRUE(cluster.simulation.run_until([&] { return has_requested_chunks; }, 60'000));
+  cluster.simulation
+      .await_result(std::bind_front(&Client::delete_run, &cluster.get_client(), run_id))
+      .get_value();
+  cluster.simulation.drops_request = nullptr;
+
+  ASSERT_TRUE(cluster.simulation.run_until([&] { return listed.has_value(); }, 60'000));
+  ASSERT_FALSE(listed->is_ok());
+  EXPECT_NE(std::string(listed->get_error().what()).find("been deleted"), std::string::npos);
 }
 
 }  // namespace
