@@ -51,8 +51,11 @@ def check_existence(run):
 
 
 def _is_unknown_run(event, run_id):
-    is_named = run_id in event["error"] and UNKNOWN_RUN_PATTERN.search(event["error"])
-    return event["exit_code"] == 2 and is_named
+    error = event["error"]
+    is_named = run_id in error and UNKNOWN_RUN_PATTERN.search(error)
+    # A deletion can overtake a command that has already found the run.
+    lacks_object = "is not stored" in error and run_id in (event["run_id"], *event["options"])
+    return event["exit_code"] == 2 and (is_named or lacks_object)
 
 
 def check_liveness(run):

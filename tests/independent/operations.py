@@ -117,7 +117,9 @@ class Operator:
                 self._remove_drained_group()
             if not self._drain and time.monotonic() > group_change_time:
                 self._change_groups()
-                group_change_time = time.monotonic() + GROUP_CHANGE_INTERVAL_SECONDS
+                group_change_time = time.monotonic() + max(
+                    GROUP_CHANGE_INTERVAL_SECONDS, 2 * fault_interval_seconds
+                )
             if time.monotonic() > fault_time:
                 self._generator.choices(list(weights), weights.values())[0]()
                 fault_time = time.monotonic() + self._generator.uniform(
