@@ -331,6 +331,22 @@ CASES = [
         options=["--bound=1", "--faults=crash", "--recovery-argument=recover"],
     ),
     *define_cases(
+        "fraction_of_file_time_after_crash",
+        "the crash image has whole seconds, so that more schedules share a recovery run",
+        """#include <sys/stat.h>
+        int main(int count, char** arguments) {
+          struct stat status;
+          usleep(500000);
+          assert(fstat(open("data", O_RDWR | O_CREAT, 0600), &status) == 0);
+          const long time = IS_AFFECTED ? status.st_mtim.tv_nsec : status.st_mtim.tv_sec;
+          long earlier_time = 0;
+          if (scanf("%ld", &earlier_time) == 1) assert(time == earlier_time);
+          printf("%ld", time);
+        }""",
+        expected_kinds=[],
+        options=["--bound=1", "--faults=crash", "--recovery-argument=recover"],
+    ),
+    *define_cases(
         "monotonic_clock_after_power_loss",
         "a power loss does not reset the monotonic clock",
         """int main(int count, char** arguments) {
@@ -380,6 +396,27 @@ CASES = [
           }
           close(channel[1]);
           assert(!receive_byte(channel[0]) && pthread_mutex_lock(mutex) == EOWNERDEAD);
+        }""",
+        expected_kinds=[],
+    ),
+    *define_cases(
+        "robust_mutex_of_reused_thread_number",
+        "a robust mutex names its owner by the thread's number",
+        """static pthread_mutex_t mutex;
+        static void lock_mutex(void) { pthread_mutex_lock(&mutex); }
+        static void return_at_once(void) {}
+        static void wait_for_signal(void) { pause(); }
+        int main(void) {
+          pthread_mutexattr_t attributes;
+          pthread_mutexattr_init(&attributes);
+          pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+          pthread_mutex_init(&mutex, &attributes);
+          RUN_THREADS(lock_mutex);
+          for (int index = 0; index < (IS_AFFECTED ? 253 : 252); ++index) {
+            RUN_THREADS(return_at_once);
+          }
+          start_thread(wait_for_signal);
+          assert(pthread_mutex_lock(&mutex) == EOWNERDEAD);
         }""",
         expected_kinds=[],
     ),
