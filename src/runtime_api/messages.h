@@ -132,9 +132,12 @@ struct Session {
   bool has_slow_time = false;  // See docs/contributors/scheduling-rules.md.
   // A memoizing process takes its snapshot before this step, unless a thread is created earlier.
   uint32_t max_snapshot_step = UINT32_MAX;
+  // If a step before the snapshot offers a fault, every result then has a first_fault_step.
+  bool expects_early_faults = false;
 
   void visit_fields(auto& visit) {
-    visit(arguments, has_shared_cache, watched_addresses, has_slow_time, max_snapshot_step);
+    visit(arguments, has_shared_cache, watched_addresses, has_slow_time, max_snapshot_step,
+          expects_early_faults);
   }
 };
 

@@ -57,6 +57,14 @@ def test_faults_of_every_kind_are_memoized(client, tmp_path, scenario):
     assert causes == set()
 
 
+def test_snapshot_moves_before_the_first_schedule_with_a_fault(client, tmp_path):
+    """The late clock readings precede the first thread creation, and run before the faults."""
+    entry = make_entry("read_clock_after_append", "exit", ["write"], bound=1)
+    records, causes = compare_entry(client, tmp_path, entry)
+    assert any("late" in record["prefix"] for record in records)
+    assert causes == set()
+
+
 @pytest.mark.parametrize(
     ("scenario", "recovery", "expected_causes"),
     [

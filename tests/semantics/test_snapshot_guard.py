@@ -53,3 +53,12 @@ def test_seed_of_main_is_a_divergence(client, address, replays_root):
     run = client.explore_program(compile_text(SOURCE, flags=flags), options=["--jobs", 1])
     assert run.exit_code == 3
     assert run.get_program()["divergences"]
+
+
+def test_seed_before_a_moved_snapshot_is_a_divergence(client):
+    """A fault of mkdir moves the snapshot, which then precedes the first thread creation."""
+    source = "#include <sys/stat.h>\n" + SOURCE.replace("RUN_THREADS", 'mkdir("d", 0); RUN_THREADS')
+    program = compile_text(source, flags=["-O2", "-DADDRESS=malloc(4)", "-DREPLAYS_ROOT=0"])
+    run = client.explore_program(program, options=["--jobs", 1, "--faults", "metadata"])
+    assert run.exit_code == 3
+    assert run.get_program()["divergences"]

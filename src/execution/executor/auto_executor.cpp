@@ -37,6 +37,10 @@ AutoExecutor::AutoExecutor(const ProgramImage& image,
 
 std::vector<Execution> AutoExecutor::execute_schedules(std::span<const Prefix> prefixes,
                                                        uint32_t time_budget_ms) {
+  // Samples have no early faults, and would only repeat the steps after an earlier snapshot.
+  if (state_ == State::kUnchecked && image_.get_manifest().settings.faults != 0) {
+    memoizer_.expect_early_faults();
+  }
   if (!select_memoization()) return replay_schedules(prefixes, time_budget_ms);
   if (prefixes.front().empty()) return {replay_.get_root_execution()};
 

@@ -210,8 +210,10 @@ bool TestProcess::begin_session() {
   }
   is_configured_ = is_configured_ || send_configuration(socket_.get(), image_.get_manifest(), mode_,
                                                         is_long_test_, death_rules_);
-  const runtime_api::Session session{arguments_, shared_cache_descriptor_ >= 0, watched_addresses_,
-                                     has_slow_time_, max_snapshot_step_};
+  const runtime_api::Session session{
+      arguments_,         shared_cache_descriptor_ >= 0,
+      watched_addresses_, has_slow_time_,
+      max_snapshot_step_, expects_early_faults_ && !has_tried_earlier_snapshot_};
   const runtime_api::DescriptorMessage descriptor(shared_cache_descriptor_);
   return is_configured_ && runtime_api::send_message(socket_.get(), session) &&
          (!session.has_shared_cache ||
@@ -371,8 +373,11 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_on_fitting_snapshot(
       std::ranges::min_element(results, {}, &runtime_api::ScheduleResult::first_fault_step)
           ->first_fault_step;
   if (first_fault_step != UINT32_MAX && !std::exchange(has_tried_earlier_snapshot_, true)) {
+    // Only a snapshot at the first thread creation has this hash.
+    const uint64_t initial_state_hash = results.front().initial_state_hash;
     move_snapshot(first_fault_step);
     results = exchange_batch(request);
+    if (initial_state_hash != 0) results.front().initial_state_hash = initial_state_hash;
   }
   if (runtime_api::is_snapshot_mismatch(results.front()) &&
       add_watched_addresses(results.front())) {

@@ -34,8 +34,11 @@ class TestProcess {
   // With Start::kRecovery, for all later requests.
   void set_initial_state(runtime_api::CrashState state) { initial_state_ = std::move(state); }
 
-  // It applies from the next session on.
+  // These two apply from the next session on.
   void set_shared_cache(int descriptor) { shared_cache_descriptor_ = descriptor; }
+  // Moves the snapshot to the first step that offers a fault before any schedule has run, since a
+  // later move loses the translated code and the cache.
+  void expect_early_faults() { expects_early_faults_ = true; }
 
   // Starts the process, which then waits for its configuration until run_batch. Returns its ID.
   pid_t start_process();
@@ -111,6 +114,7 @@ class TestProcess {
   std::vector<uint64_t> watched_addresses_;  // As in Session.
   bool has_slow_time_ = false;               // The same.
   uint32_t max_snapshot_step_ = UINT32_MAX;  // The same.
+  bool expects_early_faults_ = false;
   bool has_tried_earlier_snapshot_ = false;
   int watch_restart_count_ = 0;
   std::vector<runtime_api::Module> modules_;

@@ -46,6 +46,9 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
       prepare_crash_image_memory();
     } else {
       run_native_steps(first_request.prefixes.front(), session.max_snapshot_step);
+      if (session.expects_early_faults && fallback_reason_ == nullptr) {
+        expected_fault_step_ = find_first_offered_fault_step();
+      }
     }
     scheduler_.get_detector().end_native_watching();
     scheduler_.get_leak_check().find_global_variables();
@@ -58,6 +61,12 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 
   void run_schedule(const Prefix& prefix, const BatchRequest& request,
                     ScheduleResult& result) override {
+    if (expected_fault_step_ < first_step_) {
+      request_replay(kEarlyFaultOffer, result);
+      result.first_fault_step = expected_fault_step_;
+      result.initial_state_hash = initial_state_hash_;
+      return;
+    }
     if (const char* reason = find_fallback_reason(prefix)) {
       request_replay(reason, result);
       result.first_fault_step = find_first_fault_step(prefix);
@@ -103,6 +112,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
  private:
   static constexpr const char* kSuspectedFinding = "a possible data race or use after free";
   static constexpr const char* kSuspectedLeak = "a possible leak or uninitialized read";
+  static constexpr const char* kEarlyFaultOffer = "a fault is offered before the snapshot";
   static constexpr size_t kMaxEarlyAddressCount = 8192;
 
   static constexpr uint64_t kMaxWatchedGranuleCount = kMebibyte / kGranuleSize;
@@ -157,9 +167,14 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     const auto entry = std::ranges::find_if(
         prefix, [](const PrefixEntry& other) { return is_fault_kind(other.choice.get_kind()); });
     if (entry == prefix.end() || entry->step >= first_step_) return UINT32_MAX;
+    return std::min(find_first_offered_fault_step(), entry->step);
+  }
+
+  // Among the steps before the snapshot. Returns UINT32_MAX if none offers a fault.
+  uint32_t find_first_offered_fault_step() {
     const std::vector<SwitchPointSpan>& spans = scheduler_.get_sequential_spans();
     const auto span = std::ranges::find_if(spans, is_fault_kind, &SwitchPointSpan::kind);
-    return span != spans.end() ? std::min(span->first_step, entry->step) : entry->step;
+    return span != spans.end() ? span->first_step : UINT32_MAX;
   }
 
   // Returns the first entry of `prefix` that follows the snapshot.
@@ -358,6 +373,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   const char* fallback_reason_ = nullptr;  // Why no schedule can start from the snapshot.
   Prefix snapshot_prefix_;                 // The entries that were forced before the snapshot.
   uint32_t first_step_ = 0;
+  uint32_t expected_fault_step_ = UINT32_MAX;  // See Session::expects_early_faults.
   uint64_t initial_state_hash_ = 0;
   std::vector<Checkpoint> checkpoints_;  // One per step from first_step_ on, unless it is fused.
   uint32_t last_checkpoint_step_ = 0;    // The current schedule takes no later checkpoint.
