@@ -56,6 +56,9 @@ and equal record hashes in all builds. The figures are core-ms per schedule.
 - A cheap segment costs more than its miss, which also ends the following of a tape. One subtree of `lease_table_2` took 1.0 s with an unlimited cache, and 8.1 s with 81,000 mostly cheap misses.
 - `lease_table_3` nearly fitted before, so it only loses cheap segments.
 
+Adding 65,536 ticks to each entry's cost, for that tape, gave 0.98, 0.97 and 0.99 in three such rounds after two subtrees of warm-up. Also dropping half of the bytes gave 0.99, 0.98 and 1.03.
+Single programs varied by 10% in both directions, so neither was kept.
+
 With 1,200 MiB and windows of 48 schedules per thread, `replication.toml` had 0.97 in one pair of concurrent runs, from 0.71 to 1.13 by program.
 
 ## What stands in the way
