@@ -41,7 +41,18 @@ These rules only change the order in which schedules run.
 
 ## What each change gains
 
-Three builds ran the same chains at once, as nine processes on five CPUs of a loaded machine, with 2,730 MiB each. A chain has up to six whole subtrees, **including the first one of a cold process**. Each of the three rounds had other keys,
+Three alternating runs on 32 idle cores, with `--whole-subtrees --warm-up-windows 2 --windows 3`, 30 processes at a time and 5 chains per program. Their first steps were chosen by hand between 15 and 45% of the root's,
+since earlier subtrees take minutes. The first two builds ran at the same time, alternating with the third. All record hashes were equal. The figures are core-ms per schedule, for **a chain's third to fifth subtree**.
+
+| Build | `lease_table_1` | `lease_table_2` | `lease_table_3` | Geometric mean | Ratio of its medians |
+|---|---|---|---|---|---|
+| d64d7fb2 without both changes | 6.04, 5.78, 5.36 | 5.32, 5.17, 4.88 | 4.08, 3.51, 3.42 | 5.08, 4.71, 4.48 | 1 |
+| With the new eviction | 5.19, 4.75, 4.78 | 5.09, 4.75, 4.56 | 4.17, 3.26, 3.22 | 4.80, 4.19, 4.13 | 0.89 |
+| And the new rule for running ahead | 4.39, 4.38, 4.25 | 4.27, 4.15, 4.49 | 3.28, 3.03, 3.19 | 3.95, 3.81, 3.93 | **0.83** |
+
+A second copy of the last build, in the same runs, had 3.95, 3.92 and 3.95. With the warm-up, the runs of the first two builds took 1.05 to 1.29 times the CPU time of those of the last.
+
+Short chains gain less. The three builds also ran other chains at once, as nine processes on five CPUs of a loaded machine, with 2,730 MiB each. A chain has up to six whole subtrees, **including the first one of a cold process**. Each of the three rounds had other keys,
 and equal record hashes in all builds. The figures are core-ms per schedule.
 
 | Build | `lease_table_1` | `lease_table_2` | `lease_table_3` | Geometric mean, relative |
@@ -50,7 +61,7 @@ and equal record hashes in all builds. The figures are core-ms per schedule.
 | With the new eviction | 5.59, 4.66, 5.62 | 4.90, 4.64, 4.58 | 2.67, 3.43, 2.87 | 0.99, 1.00, 1.03 |
 | And the new rule for running ahead | 5.64, 4.63, 4.87 | 5.13, 4.26, 4.60 | 2.44, 2.88, 2.79 | 0.98, 0.92, 0.98 |
 
-**Wrong guess:** the simulator's 30 to 40% fewer µs of misses promised 20% of the time. The executed accesses fell as simulated, but:
+**Wrong guess:** the simulator's 30 to 40% fewer µs of misses promised 20% of the time from the eviction alone. The executed accesses fell as simulated, but:
 
 - Evictions take 4 to 5% of the time instead of 1 to 2%.
 - A cheap segment costs more than its miss, which also ends the following of a tape. One subtree of `lease_table_2` took 1.0 s with an unlimited cache, and 8.1 s with 81,000 mostly cheap misses.
