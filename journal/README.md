@@ -84,6 +84,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Slow time for servers whose work is finite](slow-time.md)
 - [Faults and recovery runs](faults-and-recovery.md)
 - [Recovery runs and early faults without a fresh process](memoized-recovery.md)
+- [What shows that a recovery run has met a limit](recovery-limits.md)
 - [The leak check](leak-check.md)
 - [Ordering, torn reads and faults in files](file-order-and-faults.md)
 - [Checking the libc functions that have no wrapper](libc-interpreter.md)

@@ -420,25 +420,6 @@ CASES = [
         }""",
         expected_kinds=[],
     ),
-    *define_cases(
-        "long_recovery_run",
-        "only the root shows that a test is long, and it has no recovery run",
-        """static atomic_int record_count;
-        static void read_records(void) {
-          for (int index = 0; index < 2000; ++index) ++record_count;
-        }
-        int main(int count, char** arguments) {
-          if (count > 1 || !IS_AFFECTED) RUN_THREADS(read_records, read_records);
-        }""",
-        expected_kinds=[],
-        options=[
-            "--bound=1",
-            "--max-steps=1000",
-            "--max-switch-step=3",
-            "--faults=crash",
-            "--recovery-argument=recover",
-        ],
-    ),
 ]
 
 

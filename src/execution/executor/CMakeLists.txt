@@ -5,7 +5,7 @@ heddle_add_component(executor
           shared_cache_lane.cpp step_history.cpp memory_budget.cpp monitoring_executor.cpp
           schedule_shrinker.cpp shrinking_executor.cpp symbolizer.cpp test_process.cpp
           image_cache.cpp process_pool.cpp recovery_runner.cpp expected_deaths.cpp
-          process_setup.cpp recovery_executor.cpp start_cache.cpp
+          process_setup.cpp recovery_executor.cpp start_cache.cpp root_recovery.cpp
   LIBRARIES heddle_commands heddle_program heddle_sandbox heddle_schedule)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 target_link_libraries(heddle_executor PRIVATE PkgConfig::xxhash)

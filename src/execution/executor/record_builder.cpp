@@ -86,6 +86,7 @@ RecordBuilder::RecordBuilder(Symbolizer& symbolizer, const Manifest& manifest,
                              TestProcess& replay_process)
     : symbolizer_(symbolizer),
       suppressions_(manifest.suppressions),
+      replay_process_(replay_process),
       control_schedules_(replay_process, manifest.settings.get_max_stall_ns()) {
   for (const std::string& rule : suppressions_) {
     if (is_race_rule(rule)) race_rules_.push_back(rule);
@@ -164,14 +165,12 @@ const ResolvedFinding& RecordBuilder::resolve_finding(const runtime_api::RawFind
   return findings_by_encoding_.emplace(std::move(encoder.bytes), std::move(resolved)).first->second;
 }
 
-std::string RecordBuilder::describe_long_schedule(bool is_root,
+std::string RecordBuilder::describe_long_schedule(const char* evidence,
                                                   const runtime_api::ScheduleResult& result) {
   const runtime_api::Limit limit = result.summary.exceeded_limit;
   const Finding& finding = resolve_finding(result.findings.front()).finding;
   const char* setting = "max_steps";
   if (limit == runtime_api::kAccessLimit) setting = "max_step_accesses";
-  const char* evidence =
-      is_root ? "the root schedule's state keeps changing" : "the root schedule is near that limit";
   if (limit == runtime_api::kCpuTimeLimit) {
     evidence = "CPU time depends on the machine";
     setting = "step_cpu_limit_ms";
@@ -185,13 +184,38 @@ std::string RecordBuilder::describe_long_schedule(bool is_root,
 }
 
 std::string RecordBuilder::describe_failure_after_absent_paths(
+    std::string_view subject, const std::vector<std::string>& paths,
     const runtime_api::ScheduleResult& result) {
   const Finding& finding = resolve_finding(result.findings.front()).finding;
   return make_record_text(
-      fmt::format("the root schedule fails after it has not found {}; if the test needs such a "
+      fmt::format("{} fails after it has not found {}; if the test needs such a "
                   "file, name it in `files`: {}{}{}",
-                  fmt::join(list_absent_paths({}, result), ", "), finding.location,
+                  subject, fmt::join(paths, ", "), finding.location,
                   finding.location.empty() ? "" : ": ", finding.message));
+}
+
+std::optional<std::string> RecordBuilder::classify_recovery_failure(
+    const Prefix& prefix, const runtime_api::ScheduleResult& result) {
+  const auto crash = std::ranges::find_if(
+      prefix, [](const PrefixEntry& entry) { return is_crash_kind(entry.choice.get_kind()); });
+  const runtime_api::Limit limit = result.summary.exceeded_limit;
+  if (crash == prefix.end() || !has_ending_failure(result) ||
+      (limit == runtime_api::kNoLimit && result.absent_paths.empty())) {
+    return std::nullopt;
+  }
+  if (!root_recovery_) root_recovery_ = measure_root_recovery(replay_process_);
+  if ((limit & root_recovery_->approached_limits) != 0) {
+    return make_record_text(describe_long_schedule(
+        "the recovery run after the root schedule is near that limit", result));
+  }
+  std::set<std::string> paths;
+  for (const auto& [path, step_count] : result.absent_paths) {
+    if (step_count > crash->step && !root_recovery_->optional_paths.contains(path))
+      paths.insert(make_record_text(path));
+  }
+  if (paths.empty()) return std::nullopt;
+  return describe_failure_after_absent_paths("the recovery run", {paths.begin(), paths.end()},
+                                             result);
 }
 
 std::vector<std::string> RecordBuilder::locate_stacks(
@@ -312,17 +336,22 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
   const uint8_t blocking_limits =
       prefix.empty() ? UINT8_MAX : root_approached_limits_.value_or(0) | runtime_api::kCpuTimeLimit;
   if ((summary.exceeded_limit & blocking_limits) != 0 && !result.findings.empty()) {
-    std::string cause = make_record_text(describe_long_schedule(prefix.empty(), result));
+    const char* evidence = prefix.empty() ? "the root schedule's state keeps changing"
+                                          : "the root schedule is near that limit";
+    std::string cause = make_record_text(describe_long_schedule(evidence, result));
     return make_blocked_record(std::move(prefix), std::move(cause), result);
   }
 
   // Samples also run if the root is blocked.
   if ((prefix.empty() || root_fails_after_absent_path_) && !result.absent_paths.empty() &&
-      !result.findings.empty() && !is_memory_outcome(result.findings.front().kind) &&
-      !result.findings.front().is_timing_assumption) {
+      has_ending_failure(result)) {
     root_fails_after_absent_path_ = true;
-    std::string cause = describe_failure_after_absent_paths(result);
+    std::string cause = describe_failure_after_absent_paths("the root schedule",
+                                                            list_absent_paths({}, result), result);
     return make_blocked_record(std::move(prefix), std::move(cause), result);
+  }
+  if (std::optional<std::string> cause = classify_recovery_failure(prefix, result)) {
+    return make_blocked_record(std::move(prefix), std::move(*cause), result);
   }
 
   Record record{.prefix = std::move(prefix),

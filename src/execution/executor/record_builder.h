@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "execution/executor/control_schedules.h"
+#include "execution/executor/root_recovery.h"
 #include "execution/executor/symbolizer.h"
 #include "runtime_api/messages.h"
 
@@ -31,7 +32,8 @@ class RecordBuilder {
   // Moves the switch points out of `result`, and gives its findings their verdict on timing. Throws
   // kUnavailable unless its status is kExecuted, kDiverged or kRefused. A schedule that exceeds a
   // limit is blocked, and no hang, if it is the root or if the root, in an earlier call, has
-  // approached that limit. A limit of CPU time blocks any schedule.
+  // approached that limit. For a recovery run, so does RootRecovery. A limit of CPU time blocks any
+  // schedule.
   Record build_record(Prefix prefix, runtime_api::ScheduleResult& result);
 
   // The reference is valid until the next call.
@@ -51,8 +53,14 @@ class RecordBuilder {
                                  const runtime_api::RawFinding& raw);
   // Only among the rules and attributes of the user.
   std::string find_suppression(const runtime_api::RawFinding& raw);
-  std::string describe_long_schedule(bool is_root, const runtime_api::ScheduleResult& result);
-  std::string describe_failure_after_absent_paths(const runtime_api::ScheduleResult& result);
+  // Returns the cause for which the schedule is blocked if its recovery run cannot be judged.
+  std::optional<std::string> classify_recovery_failure(const Prefix& prefix,
+                                                       const runtime_api::ScheduleResult& result);
+  std::string describe_long_schedule(const char* evidence,
+                                     const runtime_api::ScheduleResult& result);
+  std::string describe_failure_after_absent_paths(std::string_view subject,
+                                                  const std::vector<std::string>& paths,
+                                                  const runtime_api::ScheduleResult& result);
   std::vector<std::string> locate_stacks(const std::vector<runtime_api::Stack>& stacks);
   std::string locate_race(const runtime_api::RawFinding& raw);
 
@@ -61,12 +69,14 @@ class RecordBuilder {
   std::vector<std::string> race_rules_;
   std::vector<std::string> leak_rules_;
   std::vector<std::string> uninitialized_rules_;
+  TestProcess& replay_process_;
   ControlSchedules control_schedules_;
   std::unordered_map<std::string, ResolvedFinding> findings_by_encoding_;
   // By the stack and the object of a site, and then by the rule.
   std::map<std::pair<runtime_api::Stack, uint64_t>, std::map<std::string, bool>> rule_matches_;
   std::map<runtime_api::Stack, std::string> locations_by_stack_;
   std::optional<uint8_t> root_approached_limits_;
+  std::optional<RootRecovery> root_recovery_;  // Measured on its first use.
   bool root_fails_after_absent_path_ = false;
 };
 

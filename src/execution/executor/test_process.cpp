@@ -191,7 +191,7 @@ std::string TestProcess::make_start_key() const {
 }
 
 bool TestProcess::begin_session() {
-  is_long_test_ = image_.get_length() >= ProgramImage::Length::kLong;
+  is_long_test_ = has_long_recovery_ || image_.get_length() >= ProgramImage::Length::kLong;
   if (const auto rules = image_.get_death_rules(); rules && !has_own_death_rules_)
     death_rules_ = *rules;
   if (!process_) {
@@ -312,6 +312,11 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_starts(
       image_.get_length() == ProgramImage::Length::kTooLongToMemoize) {
     return {{{.status = runtime_api::ScheduleStatus::kNeedsReplay}, runtime_api::kLongTestCause}};
   }
+  const bool is_recovery = request.initial_state.crash_count != 0;
+  // A debugger's process cannot be restarted.
+  if (mode_ == runtime_api::Mode::kDebug && is_recovery) {
+    has_long_recovery_ = is_recovery_long(request.initial_state);
+  }
   std::vector<runtime_api::ScheduleResult> results = run_on_fitting_snapshot(request);
   if (mode_ != runtime_api::Mode::kDebug &&
       std::ranges::any_of(results, may_depend_on_death_rules) && update_death_rules()) {
@@ -319,8 +324,8 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_starts(
     results = run_on_fitting_snapshot(request);
   }
   if (request.prefixes.front().empty() && results.front().detail == runtime_api::kLongTestCause &&
-      request.initial_state.crash_count == 0 && max_snapshot_step_ == UINT32_MAX &&
-      request.sample.depth == 0 && request.trace_detail == runtime_api::TraceDetail::kNone) {
+      !is_recovery && max_snapshot_step_ == UINT32_MAX && request.sample.depth == 0 &&
+      request.trace_detail == runtime_api::TraceDetail::kNone) {
     image_.set_length(ProgramImage::Length::kTooLongToMemoize);
   }
   if (is_long_test_ || mode_ == runtime_api::Mode::kDebug ||
@@ -328,9 +333,46 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_starts(
     return results;
   }
   if (image_.get_length() == ProgramImage::Length::kUnknown) measure_root_length();
-  if (image_.get_length() == ProgramImage::Length::kShort) return results;
+  if (image_.get_length() == ProgramImage::Length::kShort) {
+    // RecoveryExecutor replays a hang of a memoizing process.
+    if (is_recovery && !runtime_api::is_memoizing_mode(mode_) &&
+        is_recovery_long(request.initial_state)) {
+      return run_long_recovery(request);
+    }
+    return results;
+  }
   stop_process();
   return run_on_fitting_snapshot(request);
+}
+
+bool TestProcess::is_recovery_long(const runtime_api::CrashState& state) {
+  TestProcess process(image_, runtime_api::Mode::kReplay, Start::kRecovery);
+  process.has_slow_time_ = has_slow_time_;
+  const runtime_api::ScheduleResult result =
+      std::move(process.exchange_batch({.prefixes = {Prefix{}}, .initial_state = state}).front());
+  previous_cpu_seconds_ += process.get_cpu_seconds();
+  if (result.summary.status == runtime_api::ScheduleStatus::kFailed) {
+    throw Error(ErrorCode::kUnavailable,
+                "a recovery run could not run: " + escape_terminal_text(result.detail));
+  }
+  return (result.summary.approached_limits & kStepLimits) != 0;
+}
+
+// The next request may have another state, so the session lasts only for this one.
+std::vector<runtime_api::ScheduleResult> TestProcess::run_long_recovery(
+    const runtime_api::BatchRequest& request) {
+  stop_process();
+  has_long_recovery_ = true;
+  try {
+    require_session();
+  } catch (const Error&) {
+    has_long_recovery_ = false;
+    throw;
+  }
+  has_long_recovery_ = false;
+  std::vector<runtime_api::ScheduleResult> results = run_on_fitting_snapshot(request);
+  stop_process();
+  return results;
 }
 
 runtime_api::ScheduleResult TestProcess::run_separate_root(

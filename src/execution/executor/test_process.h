@@ -76,6 +76,10 @@ class TestProcess {
   void move_snapshot(uint32_t first_fault_step);
   bool add_watched_addresses(const runtime_api::ScheduleResult& result);
   void measure_root_length();
+  // Whether the recovery run from `state` approaches a limit on steps with the default choices.
+  bool is_recovery_long(const runtime_api::CrashState& state);
+  std::vector<runtime_api::ScheduleResult> run_long_recovery(
+      const runtime_api::BatchRequest& request);
   // Runs the root in another process, with `death_rules`.
   runtime_api::ScheduleResult run_separate_root(const runtime_api::DeathRules& death_rules);
   // Returns whether the rules differ from those of the session.
@@ -110,6 +114,7 @@ class TestProcess {
   bool is_long_test_ = false;            // In the last Configuration.
   runtime_api::DeathRules death_rules_;  // The same.
   bool has_own_death_rules_ = false;     // They are not those of the image.
+  bool has_long_recovery_ = false;       // The request counts as one of a long test.
   bool has_session_ = false;
   std::vector<uint64_t> watched_addresses_;  // As in Session.
   bool has_slow_time_ = false;               // The same.
