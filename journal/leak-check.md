@@ -49,6 +49,16 @@ A program was not compared if it fails, if it took over 1.5 to 6 s natively, or 
 The seeded leaks found a defect: **the blocks that only a leaked cycle led to were reported too**, if they had lower addresses than the cycle. One database that was not deleted gave over ten bugs.
 Two passes in opposite orders now keep one block of each cycle that nothing else leads to.
 
+The comparison was repeated with the runtime of 67ad75ed, without seeded leaks. The limits were 2 s for a native run, and 6 s for a root, which also must not be blocked or fail.
+
+| Programs | Compared | Equal, without leaks | Equal, with leaks | Others | Not compared |
+|---|---|---|---|---|---|
+| LevelDB | 200 | 200 | | | 21 |
+| Concurrency Kit | 35 | 29 | 5 | 1 | 69 |
+| LMDB | 5 | 5 | | | |
+
+Only Heddle reports a block of 12,455 bytes in the `serial` test of `ck_rhs`. LeakSanitizer reports the same block with `use_stacks=0:use_registers=0`, so a stale pointer hides it natively.
+
 ### Pointers that only the kernel holds
 
 LeakSanitizer scans neither the kernel nor a ring's mapping. In `kernel_pointers.c` it reports the block of a registered `epoll_event`, of a pending request and of an unconsumed completion. The program can get those pointers back, so Heddle departs from those rules.
