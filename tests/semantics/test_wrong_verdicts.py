@@ -376,50 +376,6 @@ CASES = [
         expected_kinds=["assertion"],
         options=["--bound=1", "--faults=power_loss", "--recovery-argument=recover"],
     ),
-    *define_cases(
-        "robust_mutex_across_exec",
-        "a robust mutex is abandoned only when its owner's thread ends",
-        """int main(int count, char** arguments) {
-          if (count > 1) return pause();
-          pthread_mutex_t* mutex = map_shared_memory(4096);
-          pthread_mutexattr_t attributes;
-          pthread_mutexattr_init(&attributes);
-          pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
-          pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
-          pthread_mutex_init(mutex, &attributes);
-          int channel[2];
-          assert(pipe2(channel, O_CLOEXEC) == 0);
-          if (fork() == 0) {
-            pthread_mutex_lock(mutex);
-            if (IS_AFFECTED) execl(arguments[0], arguments[0], "pause", NULL);
-            _exit(0);
-          }
-          close(channel[1]);
-          assert(!receive_byte(channel[0]) && pthread_mutex_lock(mutex) == EOWNERDEAD);
-        }""",
-        expected_kinds=[],
-    ),
-    *define_cases(
-        "robust_mutex_of_reused_thread_number",
-        "a robust mutex names its owner by the thread's number",
-        """static pthread_mutex_t mutex;
-        static void lock_mutex(void) { pthread_mutex_lock(&mutex); }
-        static void return_at_once(void) {}
-        static void wait_for_signal(void) { pause(); }
-        int main(void) {
-          pthread_mutexattr_t attributes;
-          pthread_mutexattr_init(&attributes);
-          pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
-          pthread_mutex_init(&mutex, &attributes);
-          RUN_THREADS(lock_mutex);
-          for (int index = 0; index < (IS_AFFECTED ? 253 : 252); ++index) {
-            RUN_THREADS(return_at_once);
-          }
-          start_thread(wait_for_signal);
-          assert(pthread_mutex_lock(&mutex) == EOWNERDEAD);
-        }""",
-        expected_kinds=[],
-    ),
 ]
 
 

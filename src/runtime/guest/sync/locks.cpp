@@ -18,19 +18,21 @@ int call_robust_mutex(RequestHeader header, pthread_mutex_t* mutex, uint64_t dea
   auto error = static_cast<int>(
       heddle_call_host(header, to_address(mutex), get_mutex_type(*mutex), deadline_ns));
   int& consistency = mutex->__data.__owner;
-  if (error == 0 && header.operation != OperationKind::kMutexUnlock) {
+  if ((error == 0 || error == EOWNERDEAD) && header.operation != OperationKind::kMutexUnlock) {
     track_robust_mutex(mutex);
     if (consistency == kAbandonedMutex) error = EOWNERDEAD;
   }
   if (error == EOWNERDEAD) consistency = kInconsistentMutex;
   if (error != 0) return error;
   if (header.operation == OperationKind::kMutexUnlock) {
-    if (consistency == kInconsistentMutex && mutex->__data.__lock == 0)
-      consistency = kUnrecoverableMutex;
+    if (mutex->__data.__lock != 0) return 0;
+    untrack_robust_mutex(mutex);
+    if (consistency == kInconsistentMutex) consistency = kUnrecoverableMutex;
     return 0;
   }
   if (consistency != kUnrecoverableMutex) return 0;
-  call_operation(OperationKind::kMutexUnlock, mutex, kStateSize);
+  call_operation(OperationKind::kMutexUnlock, mutex, kStateSize, get_mutex_type(*mutex));
+  untrack_robust_mutex(mutex);
   return ENOTRECOVERABLE;
 }
 

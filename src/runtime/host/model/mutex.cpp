@@ -36,16 +36,25 @@ bool can_lock_mutex(const Operation& operation) {
          is_abandoned(operation) || !lock.is_valid(operation.sync);
 }
 
+// Call it before the owner of `lock` loses it.
+void record_robust_release(const Operation& operation, LockState lock) {
+  uint64_t& count = operation.sync.held_robust_mutex_counts[lock.owner - 1];
+  if (is_robust(operation) && count != 0) --operation.sync.undo_log.modify(count);
+}
+
 Word lock_mutex(Operation& operation) {
   LockState lock = LockState::decode(operation.state);
   if (!lock.is_valid(operation.sync)) return operation.reject_usage(kInvalidMutexMessage);
   const int error = is_abandoned(operation) ? EOWNERDEAD : 0;
+  SyncState& sync = operation.sync;
   if (error == EOWNERDEAD) {
-    SyncState& sync = operation.sync;
+    record_robust_release(operation, lock);
     sync.acquire_clock(operation.thread, sync.get_object(lock.owner - 1).clock);
   }
   if (lock.owner == 0 || error == EOWNERDEAD) {
     lock = {static_cast<uint16_t>(operation.thread + 1), 0};
+    if (is_robust(operation))
+      ++sync.undo_log.modify(sync.held_robust_mutex_counts[operation.thread]);
     operation.acquire_object();
   } else if (get_type(operation) == PTHREAD_MUTEX_ERRORCHECK) {
     return operation.request.header.wait_mode == WaitMode::kTry ? EBUSY : EDEADLK;
@@ -74,6 +83,7 @@ Word unlock_mutex(Operation& operation) {
   if (lock.count != 0) {
     --lock.count;
   } else {
+    record_robust_release(operation, lock);
     lock.owner = 0;
     operation.release_object();
   }

@@ -117,6 +117,8 @@ struct SyncState {
   ThreadSet woken_threads;                  // Waiters that were signalled and have not resumed.
   ThreadSet shared_futex_waiters;           // Those whose last futex wait was not private.
   ThreadSet cancelled_threads;
+  // By thread number. It includes those that the program has destroyed after their owner's end.
+  std::array<uint64_t, kMaxThreadCount> held_robust_mutex_counts{};
   PendingWakeup pending_wakeup{};
   // By the lock's address times ThreadSet::kEnd plus the thread.
   std::unordered_map<uint64_t, uint64_t> held_read_lock_counts;

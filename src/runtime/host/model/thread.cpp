@@ -20,6 +20,8 @@ Word create_thread(Operation& operation) {
   } else {
     sync.undo_log.erase_thread(sync.released_threads, child);
     sync.undo_log.erase_thread(sync.cancelled_threads, child);
+    if (uint64_t& count = sync.held_robust_mutex_counts[child]; count != 0)
+      sync.undo_log.modify(count) = 0;
     sync.clock.reset_thread(child);
   }
   sync.undo_log.modify(sync.last_created_thread) = child;
@@ -64,7 +66,8 @@ bool is_sleep_ready(const Operation& /*operation*/) { return false; }
 }  // namespace
 
 // The new thread continues the vector clock of the old one with its number. That hides no race if
-// the old one's end happens before the creation.
+// the old one's end happens before the creation. It would also own the old one's robust mutexes,
+// so the number of a thread that has ended with one is the last choice.
 ThreadId choose_thread_number(SyncState& sync, ThreadId parent, ThreadRole role) {
   if (sync.thread_count < kMaxThreadCount) return sync.thread_count;
   // A number stands for a heap too. The leak check would take the blocks of a child for leaks.
@@ -74,14 +77,19 @@ ThreadId choose_thread_number(SyncState& sync, ThreadId parent, ThreadRole role)
     free_numbers = free_numbers | ((sync.released_threads & sync.processes.get_threads(process)) -
                                    sync.unfinished_threads);
   ThreadId first_free = ThreadSet::kEnd;
+  ThreadId first_owner = ThreadSet::kEnd;
   for (ThreadId offset = 1; offset <= kMaxThreadCount; ++offset) {
     const ThreadId thread = (sync.last_created_thread + offset) % kMaxThreadCount;
     if (thread == process || !free_numbers.contains(thread)) continue;
+    if (sync.held_robust_mutex_counts[thread] != 0) {
+      if (first_owner == ThreadSet::kEnd) first_owner = thread;
+      continue;
+    }
     if (!sync.happens_before.has_unordered_access(parent, sync.get_object(thread).clock))
       return thread;
     if (first_free == ThreadSet::kEnd) first_free = thread;
   }
-  return first_free;
+  return first_free != ThreadSet::kEnd ? first_free : first_owner;
 }
 
 const Primitive kCreatePrimitive{create_thread};

@@ -5,6 +5,8 @@
 // the model uses copy_bytes and clear_bytes instead of memcpy and memset.
 #pragma once
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <array>
 #include <new>
@@ -72,6 +74,8 @@ struct KernelThread {
   AddressRange alternate_stack;  // From sigaltstack, or empty.
   // The files of its FileReference objects, which the end of its process must release.
   std::array<OpenFile*, 8> held_files;
+  // The robust mutexes that it holds, for exec. Unused elements are null.
+  std::array<pthread_mutex_t*, 16> held_robust_mutexes;
   uint32_t held_file_count;
   ProcessId process;
   std::optional<ProcessId> awaited_lock_owner;  // While it waits for a record lock of that process.
@@ -86,6 +90,7 @@ struct KernelThread {
   bool is_direct_call;            // The current read, write or close is not one of libc's streams.
   bool has_made_step;             // In the current call.
   bool is_waiting;
+  bool has_untracked_robust_mutex;  // held_robust_mutexes has been full.
   bool has_fork_step;  // It has made the step of a fork, and has not reached the system call.
   bool is_resolving_name;
   bool may_probe_ring;  // It has created an epoll instance, and libuv's probe has not followed yet.

@@ -1,5 +1,5 @@
-// At the end of a process, Linux marks the robust mutexes that it holds. One in a file keeps that
-// mark for the recovery run after a crash. A power loss marks none.
+// At the end of a process and at exec, Linux marks the robust mutexes that it holds. One in a file
+// keeps that mark for the recovery run after a crash. A power loss marks none.
 #pragma once
 
 #include <pthread.h>
@@ -11,11 +11,16 @@ enum MutexConsistency {
   kConsistentMutex,
   kInconsistentMutex,
   kUnrecoverableMutex,
-  kAbandonedMutex,  // It is unlocked, since its owner has ended in a crash.
+  kAbandonedMutex,  // It is unlocked, since its owner has crashed or called exec.
 };
 
 // Call it when a thread has locked the robust `mutex`.
-void track_robust_mutex(const pthread_mutex_t* mutex);
+void track_robust_mutex(pthread_mutex_t* mutex);
+// Call it when a thread has released the robust `mutex`.
+void untrack_robust_mutex(pthread_mutex_t* mutex);
+
+// Unlocks those that the current thread holds in shared mappings, which must still exist.
+void abandon_robust_mutexes_on_exec();
 
 // Changes the content of the files, and not their mappings.
 void abandon_robust_mutexes();

@@ -11,6 +11,7 @@
 #include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/descriptors/open_file.h"
+#include "runtime/guest/kernel/faults/robust_mutexes.h"
 #include "runtime/guest/kernel/files/file_mappings.h"
 #include "runtime/guest/kernel/files/missing_files.h"
 #include "runtime/guest/kernel/files/path_resolution.h"
@@ -101,6 +102,7 @@ void reset_kernel_state() {
   get_kernel_thread().alternate_stack = {};
   get_kernel_thread().is_in_cancellation_point = false;
   delete_timers(get_current_process(), true);
+  abandon_robust_mutexes_on_exec();
   release_mappings();
   close_descriptors_on_exec();
   process.has_executed = true;
