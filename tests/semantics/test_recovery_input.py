@@ -154,3 +154,32 @@ int main(void) {
 def test_clock_does_not_run_backward_after_a_week(client):
     options = ["--jobs=1", "--faults=crash", "--recovery-argument=recover"]
     assert "no bugs" in client.run_command("run", *options, "--", compile_text(LONG_SLEEP)).stdout
+
+
+# The child inherits the unflushed text, which the recovery run must get once.
+WIDE_OUTPUT = """#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <wchar.h>
+#include "test_processes.h"
+static void acknowledge_and_sync(void) {
+  wprintf(L"de");
+  fsync(open("log", O_RDWR));
+}
+int main(int count, char** arguments) {
+  close(creat("log", 0600));
+  char text[16] = "";
+  if (count > 1) return fgets(text, sizeof text, stdin) && strcmp(text, "abcde") == 0 ? 7 : 0;
+  fputws(FIRST_TEXT, stdout);
+  join_child(start_child(acknowledge_and_sync));
+}"""
+
+
+@pytest.mark.parametrize(
+    "text, exit_code, message", [("abc", 1, "exit code 7"), ("\\u00e4", 3, "that is not ASCII")]
+)
+def test_recovery_gets_unflushed_wide_output(client, text, exit_code, message):
+    program = compile_text(WIDE_OUTPUT.replace("FIRST_TEXT", f'L"{text}"'))
+    options = ["--jobs=1", "--bound=1", "--faults=crash", "--recovery-argument=recover"]
+    result = client.run_command("run", *options, "--", program, exit_codes=(exit_code,))
+    assert message in result.stdout

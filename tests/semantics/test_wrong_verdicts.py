@@ -360,22 +360,6 @@ CASES = [
         expected_kinds=["assertion"],
         options=["--bound=1", "--faults=power_loss", "--recovery-argument=recover"],
     ),
-    *define_cases(
-        "wide_output_before_power_loss",
-        "a recovery run gets only the narrow buffer of stdout",
-        """#include <wchar.h>
-        int main(int count, char** arguments) {
-          const int file = open("log", O_RDWR | O_CREAT, 0600);
-          if (count > 1) {
-            assert(getchar() == EOF || lseek(file, 0, SEEK_END) == 1);
-          } else if (write(file, "x", 1) == 1) {
-            IS_AFFECTED ? wprintf(L"x") : printf("x");
-            fsync(file);
-          }
-        }""",
-        expected_kinds=["assertion"],
-        options=["--bound=1", "--faults=power_loss", "--recovery-argument=recover"],
-    ),
 ]
 
 

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <bit>
+#include <climits>
 #include <cstdio>
 
 #include "runtime/guest/host_calls.h"
@@ -33,23 +34,59 @@ void append_output(std::string_view text) {
   }
 }
 
+// The first members of glibc's _IO_wide_data, which has no public definition.
+struct WideBuffers {
+  wchar_t *read_pointer, *read_end, *read_begin, *write_begin, *write_pointer;
+};
+
+uint64_t read_process_word(ProcessId process, const void* address) {
+  return process == get_current_process()
+             ? *static_cast<const uint64_t*>(address)
+             : static_cast<uint64_t>(call_service(Service::kReadProcessWord, address, process));
+}
+
+bool is_output_wide(ProcessId process) {
+  static_assert(offsetof(FILE, _mode) % sizeof(uint64_t) == 0);
+  return static_cast<int>(read_process_word(process, &stdout->_mode)) > 0;
+}
+
+AddressRange get_buffered_output(ProcessId process) {
+  if (!is_output_wide(process)) {
+    return {read_process_word(process, &stdout->_IO_write_base),
+            read_process_word(process, &stdout->_IO_write_ptr)};
+  }
+  const auto* buffers = to_pointer<WideBuffers>(read_process_word(process, &stdout->_wide_data));
+  return {read_process_word(process, &buffers->write_begin),
+          read_process_word(process, &buffers->write_pointer)};
+}
+
+// Only ASCII has the same encoding in all locales.
+void save_wide_output(ProcessId process, AddressRange buffer) {
+  constexpr uint32_t kMaxAsciiCode = 127;
+  for (uint64_t address = buffer.begin; address < buffer.end; address += sizeof(wchar_t)) {
+    const uint64_t offset = address % sizeof(uint64_t);
+    const auto code = static_cast<uint32_t>(
+        read_process_word(process, to_pointer(address - offset)) >> (offset * CHAR_BIT));
+    if (code > kMaxAsciiCode) {
+      refuse_feature("a crash or a power loss with unflushed wide output that is not ASCII");
+    }
+    const auto character = static_cast<char>(code);
+    append_output({&character, 1});
+  }
+}
+
 void save_buffered_output(ProcessId process) {
   const OpenFile* file = find_file_of_process(process, STDOUT_FILENO);
   if (file == nullptr || file->inode->device != Device::kOutput) return;
   const bool is_current = process == get_current_process();
-  const auto read_word = [&](const void* address) {
-    return is_current
-               ? *static_cast<const uint64_t*>(address)
-               : static_cast<uint64_t>(call_service(Service::kReadProcessWord, address, process));
-  };
-  uint64_t address =
-      read_word(&stdout->_IO_write_base) + get_kernel_process(process).inherited_output_size;
-  const uint64_t end = read_word(&stdout->_IO_write_ptr);
+  auto [address, end] = get_buffered_output(process);
+  address += get_kernel_process(process).inherited_output_size;
+  if (is_output_wide(process)) return save_wide_output(process, {address, end});
   if (is_current && address < end) return append_output({to_pointer<char>(address), end - address});
   while (address < end) {
     const uint64_t offset = address % sizeof(uint64_t);
-    const auto bytes =
-        std::bit_cast<std::array<char, sizeof(uint64_t)>>(read_word(to_pointer(address - offset)));
+    const auto bytes = std::bit_cast<std::array<char, sizeof(uint64_t)>>(
+        read_process_word(process, to_pointer(address - offset)));
     const uint64_t size = std::min(bytes.size() - offset, end - address);
     append_output({&bytes[offset], size});
     address += size;
@@ -147,6 +184,8 @@ void synchronize_all_inodes() {
   offer_crash_before_call({});
   commit_all_changes();
 }
+
+uint64_t get_buffered_output_size() { return get_buffered_output(get_current_process()).size(); }
 
 void save_standard_output(std::string_view text) {
   if (get_current_process() != 0) get_kernel_process().inherited_output_size = 0;

@@ -28,6 +28,8 @@ int synchronize_inode(Inode& inode, AddressRange offsets);
 int synchronize_written_pages(Inode& inode, AddressRange offsets);
 void synchronize_all_inodes();
 
+// Returns the bytes in the current process's buffer of stdout, which may have wide characters.
+uint64_t get_buffered_output_size();
 // Keeps the standard output for the recovery run. Requires has_crash_faults.
 void save_standard_output(std::string_view text);
 

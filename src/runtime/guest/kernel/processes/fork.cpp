@@ -59,8 +59,7 @@ void create_kernel_state(ProcessId child) {
   process.sibling_index = parent.fork_count++;
   if (count_threads() >= kRecyclingThreadCount)
     process.recycling_index = ++get_kernel_process(0).recycling_index;
-  if (has_crash_faults())
-    process.inherited_output_size = stdout->_IO_write_ptr - stdout->_IO_write_base;
+  if (has_crash_faults()) process.inherited_output_size = get_buffered_output_size();
   process.group = parent.group;
   process.session = parent.session;
   process.membarrier_commands = parent.membarrier_commands;
