@@ -25,6 +25,8 @@ About 200 small programs with a known verdict ran with GCC 12, and 180 of them w
 | A shared mapping of `/dev/zero` | private, so a child's stores were lost |
 | An acknowledgement through `std::cout` after `sync_with_stdio(false)` | no bug, since the recovery run never saw it |
 | An access to a shared mapping after `munmap`, while another process has it | no bug |
+| Unflushed output of `wprintf` before a crash | no bug, since the recovery run never saw it |
+| A robust mutex is held at `exec`, or its ended owner's thread number is reused | a false deadlock |
 
 Most need two features at once. Four concern what outlasts a crash besides the files' bytes, which the comparison with an oracle of file states cannot see.
 [A kill between two stores](store-steps.md) has its own entry.
@@ -40,9 +42,8 @@ and Linux has file systems with that granularity. Inode numbers depend on the cr
 
 [Known issues](../docs/users/known-issues.md) has a line for each, and `tests/semantics/test_wrong_verdicts.py` an expected failure.
 
-- A power loss does not reset the monotonic clock, and unflushed wide output does not reach the recovery run.
-- A robust mutex stays locked across its owner's `exec`, and once a later thread has the number of its ended owner.
-- Only the root shows that a test is long, so a much longer recovery run is a `hang`.
+- A power loss does not reset the monotonic clock.
+- A very long recovery run from a partial state can [still be a `hang`](recovery-limits.md).
 - A child that aborts on an injected fault is a bug, even if its parent expects that. This is the known case of a death outside the root.
 
 The recovery run has the same process ID as the first start, as in a container. So a test that takes a stale PID file for a running process fails.

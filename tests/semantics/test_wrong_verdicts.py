@@ -360,6 +360,36 @@ CASES = [
         expected_kinds=["assertion"],
         options=["--bound=1", "--faults=power_loss", "--recovery-argument=recover"],
     ),
+    *define_cases(
+        "long_step_in_recovery_from_partial_state",
+        "only the recovery runs after the root's last crash point show that a step is long",
+        """static volatile long byte_count;
+        int main(int count, char** arguments) {
+          const int file = open("log", O_RDWR | O_CREAT, 0600);
+          if (count == 1) return write(file, "a", 1) + write(file, "b", 1) != 2;
+          const bool is_partial = lseek(file, 0, SEEK_END) == 1;
+          while (is_partial && byte_count < (IS_AFFECTED ? 1000000 : 1000)) ++byte_count;
+        }""",
+        expected_kinds=[],
+        options=[
+            "--bound=1",
+            "--max-step-accesses=100000",
+            "--faults=crash",
+            "--recovery-argument=recover",
+        ],
+    ),
+    *define_cases(
+        "abort_of_child_after_fault",
+        "only the root schedule shows which deaths the test expects",
+        """static void write_log(void) {
+          if (write(creat("log", 0600), "x", 1) != 1) IS_AFFECTED ? abort() : _exit(1);
+        }
+        int main(void) {
+          if (wait_for_status(start_child(write_log)) != 0) unlink("log");
+        }""",
+        expected_kinds=[],
+        options=["--bound=1", "--faults=write"],
+    ),
 ]
 
 
