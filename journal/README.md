@@ -134,6 +134,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 ## Tests and reviews
 
 - [Checking the promises under faults](fault-testing.md)
+- [The independent check](independent-check.md)
 - [Keeping the fault tests as strict as at e407710](fault-test-strictness.md)
 - [A first use of teams, pools, storage groups and the reports](first-use-of-teams-and-reports.md)
 - [The fault harness rejected a node whose disk failed while it started](fault-harness-failed-start.md)
