@@ -15,3 +15,6 @@ run of 4,000 steps under `max_steps = 1000` was a `hang`, and one that needed `/
 
 What remains: a finite recovery run from a partial state is a `hang` if it passes 64 times `max_steps`, or `max_step_accesses`, while those runs stay far below. Heddle cannot tell it from an endless one.
 `tests/semantics/test_recovery_limits.py` has both sides of each rule.
+
+**The cost.** An endless recovery run whose state keeps changing now runs to the limit of a long test before it is a `hang`. One thread's endless increment of an atomic, with `max_steps = 100000`, took 34 s,
+against 7 s for the same loop after a failed `fsync` (one run each, on a loaded machine). With the default `max_steps` it had not ended after 100 s. Taking the length from the first cut run, instead of a separate one, gave 33 s and was not kept.

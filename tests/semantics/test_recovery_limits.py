@@ -47,6 +47,16 @@ def test_long_recovery_run_finishes(client, tmp_path, size):
     assert (list_bug_kinds(program), program["blocked"]) == (["exit_code"], [])
 
 
+def test_long_recovery_run_finishes_after_a_switch(client):
+    recovery = "RUN_THREADS(read_records, read_records);"
+    binary = compile_text(SOURCE.replace("RECOVERY", recovery).replace("RECORD_COUNT", "2000"))
+    options = ["--jobs=1", "--max-steps=1000", "--max-switch-step=6", "--faults=crash"]
+    options += ["--recovery-argument=recover"]
+    program = client.explore_program(binary, options=options).get_program()
+    assert (program["bugs"], program["blocked"]) == ([], [])
+    assert program["schedule_counts_by_preemptions"][2] > 0
+
+
 @pytest.mark.parametrize("fault", ["crash", "power_loss"])
 @pytest.mark.parametrize(
     "work, setting",
