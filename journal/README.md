@@ -13,6 +13,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [What each technique gains by itself](ablation.md)
 - [The whole night on many machines](whole-night.md)
 - [Hundreds of separate machines](many-machines.md)
+- [Comparing Heddle with Relacy and with its earlier versions](comparison-with-relacy.md)
 - [The baseline](baseline.md)
 - [The reference workload](reference-workload.md)
 - [Costs that the benchmark programs do not show](workload-shapes.md)
