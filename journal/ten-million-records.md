@@ -34,3 +34,10 @@ Two things were worse than expected. The incomplete run of 2.3 billion records t
 logged that they were slow and would yield, as one had during the packet loss. The other groups ended with 3 to 7% of their disks free; nothing warned before the drain that it would be close.
 
 The cluster cost 28 core-hours.
+
+## With the release's storage code
+
+**The question.** Since d5a5d15, the storage nodes check teams and the chunk format has changed. Does the rate still hold? The same cluster answers it.
+
+One run at 0e1525ba stored the same 4,149,145,070 records in 355.2 s, complete and with none repeated. The rate was 11.5 to 12.0M per second in the 34 intervals after the first, all counts and the listing agreed,
+and `status` took 0.08 to 0.25 s. We did not repeat the faults. The cluster cost 17 core-hours.
