@@ -60,6 +60,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Review of the translator, reductions, tapes, pools and checkpoints](executor-speedups-review.md)
 - [Comparing the executors at scale](executor-exactness.md)
 - [Four injected defects that the tests missed](missed-defects.md)
+- [Review of memoized recovery runs, the eviction by cost and backoff loops](recovery-review.md)
 - [The axiomatic checker against herd7](herd7-comparison.md)
 - [The arguments for exactness, case by case](exactness-arguments.md)
 - [An inventory of the state that a schedule can read](executor-state.md)
