@@ -62,6 +62,24 @@ set sizes and page tables of the command and the test processes, sampled every 2
 | `lease_table_1` | 9,176 | 579 |
 | `lease_table_5` | 98,322 | 590 |
 
+## The release
+
+No record differed, and no defect was missed. 67ad75ed has the last change of the memoizer. The three later changes of the code, up to 6290e937, concern recovery runs and robust mutexes.
+
+| Check | Commit | Size |
+|---|---|---|
+| `long_comparison 900 908`, and `908 1008 conflicts library_calls` | 6290e937 | 5,036 programs, 108,192 schedules |
+| `long_comparison 700 716`, and `716 800 conflicts library_calls` | 67ad75ed | 5,084 programs, 147,015 schedules |
+| `suite_comparison 3` of `nightly`, `replication`, `bench`, `storage`, `libraries`, `demo` and the three held-out suites | 67ad75ed | 102 programs, 6,699 schedules, no fallback |
+| All records of `faults.toml` and `seeded_bugs.toml` | 6290e937 | 15 programs, 5,352 schedules |
+| The records of `processes.toml` that `replay` had reached at a time limit | d587e75c | 112,176 of 1,478,362 schedules |
+| `scripts/inject_defects.py` | 67ad75ed | 151 defects, in 20 minutes on six shared cores |
+
+In the first row, each of the 9 kinds of deviation occurred in at least 108 programs, and each of 5 kinds of fault in at least 16. 538 programs had a data race, 204 a use after free and 730 a leak.
+Without the cost model, 2.5% of the schedules fell back to `replay`, and 8.1% with the 1 MiB cache. An eleventh generator, `recoveries`, is [new](recovery-review.md).
+
+The small budget of `suite_comparison` is 400 MiB. With 200 MiB, all 392 sampled schedules of `replication.toml` fell back to `replay`, so the row of e780f26e above may have compared little with its small cache.
+
 ## The one wrong answer
 
 Fragments share the results of a search if its entry, its exit and its sets of registers are equal. The exit was named by the address of its first instruction. If it led straight into another search,
@@ -81,4 +99,4 @@ and to plan that loop first. No compiled program is known to have it.
 
 ## Not covered
 
-The generators inject no fault, and have no monitored code, `exec` or command; the tests compare those on written programs, and faults on generated ones too.
+The generators have no fault of the network, monitored code, `exec` or command; the tests compare those on written programs.
