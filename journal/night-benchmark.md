@@ -153,4 +153,12 @@ A suite's row has the geometric means of the programs above it. `fresh.toml` has
 | **`storage.toml`** | 3.52 (3.35 to 3.8) | 2.65 (2.59 to 2.65) | 0.75 | 36.7 |
 
 **The target of 0.33 is missed for the first three suites.** No program was to cost 10% more than at e407710, but the medians of `work_stealing` and `state_machine` do, and `deduplication` is at that limit.
-The ranges of all three overlap with e407710's, so three runs do not decide it.
+The ranges of all three overlap with e407710's, so they ran again at 6ff2cb4 with more chains, in three alternating runs:
+
+| Program | Options | e407710 | 6ff2cb4 | Ratio of the medians |
+|---|---|---|---|---|
+| `work_stealing` | `--samples 64 --windows 8 --window-size 24` | 0.444, 0.472, 0.493 | 0.451, 0.416, 0.420 | 0.89 |
+| `deduplication` | The same | 0.067, 0.074, 0.076 | 0.076, 0.076, 0.074 | 1.03 |
+| `state_machine` | `--samples 32` | 7.18, 6.63, 6.60 | 6.25, 5.83, 5.78 | 0.88 |
+
+With those, no program costs 10% more. The other programs were not repeated, and their ratios from few chains are as uncertain.
