@@ -48,8 +48,10 @@ All runs had five cores of a shared VM. Each drain had two faults in one of its 
 | Commit | Seeds | Seconds of faults | Commands | Runs | Faults | Drains | Acknowledged chunks | Violations |
 |---|---|---|---|---|---|---|---|---|
 | From 45c80a33 to 672f98f5 | 1 to 4, 6 to 8 | 2,850 | 13,473 | 651 | 517 | 43 | 202,235 | The findings below |
+| **0e1525ba, after the last product fix** | 9 | 540 | 1,755 | 82 | 89 | 7 | 20,483 | None |
+| 0e1525ba | 10 | 200 | 123 | 7 | 28 | 3 | 62,161 | None |
 
-Seed 4 had 20,000 cases. Without random faults, such a run also served as a baseline while a node of each group was down, and its listing was right after a drain.
+Seeds 4 and 10 each completed one run of 20,000 cases. Without random faults, such a run also served as a baseline while a node of each group was down, and its listing was right after a drain.
 
 ## Findings
 
@@ -69,7 +71,8 @@ The fixtures in `tests/compatibility/releases` have one program each, and no bin
 with a baseline if it has them, stopped in three ways, and sampled, with bugs and a nondeterministic program. It upgrades, and compares `status`, `report`, `wait`, both listings, `diff` and `list`.
 It compares again after a new run, a new storage group and a new disk for each node. `resume` and `replay` must refuse and name `export`, and the old release must explore the exported program with the same count.
 
-All five releases passed, on one machine and on a cluster. By hand, an e407710 cluster was also killed with a running run and three spooled chunks. The upgraded one stored those, and sealed the run as cancelled.
+All five releases passed with 0e1525ba, on one machine and on a cluster. The four earlier ones were built with `-O0`. On an overloaded machine, the first attempt
+with e407710 exceeded a limit of 400 s while it still made progress, and was repeated. By hand, an e407710 cluster was also killed with a running run and three spooled chunks. The upgraded one stored those, and sealed the run as cancelled.
 
 ## Not checked
 
