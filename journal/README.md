@@ -73,6 +73,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Time in clock order](clock-order.md)
 - [Control schedules, clock deviations and the loop limit](control-schedules.md)
 - [Spin loops](spin-loops.md)
+- [Skipping the idle iterations of backoff loops](backoff-loops.md)
 - [Ending an infinite loop early without changing its finding](infinite-loops.md)
 - [Race detection on access sets](race-detection.md)
 - [Red zones and the reuse deviation](heap-red-zones-and-reuse.md)

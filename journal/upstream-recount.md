@@ -45,3 +45,33 @@ The runs used the earlier binaries and four loaded cores.
 | `heddle run --ctest BUILD --deadline 150s` | c44d307 | LevelDB: 170 of 221 complete, 2 bugs. nng: 6 of 833, 2 races; 806 cases size a pool by the CPU count |
 
 Both summaries advised `--max-switches 1` and a longer deadline "to complete" programs whose one switch takes 177 days and 33 years. The advice now counts the programs for which that is cheap, and follows the one on `--cpu-count`.
+
+## Four more projects
+
+These roots ran in the first count, without the leak check, which adds one finding in oneTBB. A case with no result had not ended within its run's deadline. In marl, the blocked cases have over 255 threads at once.
+
+| Project | Commit | Cases | Pass: concurrent | Pass: one thread | Finding | Blocked | No result |
+|---|---|---|---|---|---|---|---|
+| libevent | d7e23b67 | 377 | 370 | 0 | 1 | 5 | 1 |
+| libzmq | 46493370 | 99 | 91 | 4 | 2 | 2 | 0 |
+| marl | b8406ab | 323 | 241 | 76 | 0 | 6 | 0 |
+| oneTBB: 12 conformance tests | 5a6bcec81 | 102 | 46 | 47 | 7 | 0 | 2 |
+| **These four** |  | 901 | 748 | 127 | 10 | 13 | 3 |
+
+| Project | Cases | Finding, model-labelled |
+|---|---|---|
+| libevent | 1 | `mm_functions` replaces the allocator, and needs the process that `--no-fork` denies it |
+| libzmq | 2 | Races on `object_t::_tid` and on a descriptor that the I/O thread closes; not analysed further |
+| oneTBB | 7 | Races on the task pool in `arena_slot.cpp`. The likely cause of six is a thief's relaxed store to `head`, which ends a release sequence; this is not confirmed. |
+
+## A third count
+
+All 2,105 roots of the ten projects ran at d8c1cc2e, for the first time in one pass, and with the leak check in the long ones too. The manual has the table. These were new:
+
+| Case | Result |
+|---|---|
+| nng's "reconnect stress respondent" was blocked with "the runtime failed", after several attempts | Its switch points exceeded the 512 MiB of a message. Such a schedule is now blocked at once, and the cause names `max_switch_step`. A smaller encoding was not built, since the executor would still hold gigabytes. |
+| The same case, with a few later commits, locks a destroyed mutex in its root | By the source, a real bug: `nni_aio_expire_loop` releases its lock before it calls `surv0_ctx_cancel`, and the socket can be closed in between. Its replay had ended after 1,572,864 steps without a remark; it now counts the rest. |
+| mimalloc's `test-fork` is blocked with "the runtime failed" | The runtime exceeds `vm.max_map_count`, and its message is lost. Not fixed. |
+| Eight long cases of Concurrency Kit and one of SQLite leak | By their sources, the blocks are never freed. |
+| NuRaft's "init options" fails in its root, and passed 70 native runs | Its log shows "previous config has not committed yet": the test calls `add_srv` without waiting for the commit thread. |
