@@ -162,3 +162,6 @@ The ranges of all three overlap with e407710's, so they ran again at 6ff2cb4 wit
 | `state_machine` | `--samples 32` | 7.18, 6.63, 6.60 | 6.25, 5.83, 5.78 | 0.88 |
 
 With those, no program costs 10% more. The other programs were not repeated, and their ratios from few chains are as uncertain.
+
+Six more alternating runs at 1680267 had the first measurement's windows, 64 chains for the first two programs and 32 for the third. The ratios of their medians were 0.92, 1.06 and 0.91.
+The chains start at equal keys, but the two versions' rules give `work_stealing` different windows: 13,634 schedules against 10,625.

@@ -59,3 +59,18 @@ def test_verdict_agrees_with_linux(client, source, has_bug):
     result = client.run_command("run", "--jobs=1", "--", compile_text(source), exit_codes=(0, 1))
     if result.returncode != int(has_bug):
         raise WrongVerdictError(result.stdout)
+
+
+@pytest.mark.xfail(reason="the runtime's fatal message is lost", raises=WrongVerdictError)
+def test_exceeded_mapping_limit_is_named(client):
+    """Each written page adds two mappings, and the kernel's default limit is 65,530."""
+    definitions = """static void write_alternate_pages(void) {
+        static volatile char pages[40000][2][4096];
+        for (int index = 0; index < 40000; ++index) pages[index][0][0] = 1;
+    }"""
+    body = "join_child(start_child(write_alternate_pages));"
+    binary = compile_text(SOURCE.replace("DEFINITIONS", definitions).replace("BODY", body))
+    options = ["--jobs=1", "--max-switches=0", "--deadline=5s"]
+    result = client.run_command("run", *options, "--", binary, exit_codes=(0, 3))
+    if "vm.max_map_count" not in result.stdout:
+        raise WrongVerdictError(result.stdout)
