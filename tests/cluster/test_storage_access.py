@@ -107,14 +107,15 @@ def bob(cluster):
     return StorageCaller(cluster, "users/bob", "user.bob")
 
 
+# The IDs have a future date, since a new leader deletes the uploads under an old one.
 @pytest.mark.parametrize(
     ("target_id", "expected_status"),
     [
-        ("20270101-0123456789-blue", OK),
-        ("20270101-0123456789-red-blue", PERMISSION_DENIED),
-        ("20270101-0123456789-blue-2", PERMISSION_DENIED),
-        ("20270101-0123456789", PERMISSION_DENIED),
-        ("20270101-blue", PERMISSION_DENIED),
+        ("29990101-0123456789-blue", OK),
+        ("29990101-0123456789-red-blue", PERMISSION_DENIED),
+        ("29990101-0123456789-blue-2", PERMISSION_DENIED),
+        ("29990101-0123456789", PERMISSION_DENIED),
+        ("29990101-blue", PERMISSION_DENIED),
     ],
 )
 def test_user_uploads_and_copies_only_to_the_runs_of_its_team(
